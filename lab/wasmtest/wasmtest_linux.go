@@ -48,6 +48,7 @@ func Serve(t *testing.T) Site {
 	if _, err := rig.Output(build, ""); err != nil {
 		t.Fatal(err)
 	}
+	watchSources(t, build.Env)
 	root, err := rig.Output(rig.Command(t.Context(), "go", "env", "GOROOT"), "")
 	if err != nil {
 		t.Fatal(err)
@@ -61,6 +62,22 @@ func Serve(t *testing.T) Site {
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
 	return Site{server.URL}
+}
+
+// watchSources reads the folders that the program is built from. Otherwise `go test` would not know that the result
+// rests on their files for js, and would give a cached pass after those have changed.
+func watchSources(t *testing.T, env []string) {
+	list := rig.Command(t.Context(), "go", "list", "-deps", "-test", "-f", "{{if and .Module .Module.Main}}{{.Dir}}{{end}}")
+	list.Env = env
+	dirs, err := rig.Output(list, "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for dir := range strings.Lines(dirs) {
+		if _, err := os.ReadDir(strings.TrimSpace(dir)); err != nil {
+			t.Fatal(err)
+		}
+	}
 }
 
 func text(kind, body string) http.HandlerFunc {
