@@ -57,7 +57,7 @@ and that it may drop messages which came before the end. I provoked none of thes
 ## Testing it
 
 One suite runs on files, on a map in memory, and on IndexedDB in Chromium and Firefox. It lives a folder's whole life, and opens a copy at each write: 28 points with files, and 62 with transactions. It then fails each of those writes in turn.
-With files it cannot reach bbolt's own flushes, which that store's older tests cover. A copy is what a kill would leave. No power was cut, and no whole browser was killed: only its worker, three times in each run.
+With files it cannot reach bbolt's own flushes, which that store's older tests cover. A copy is what a kill would leave. No power is cut, and no whole browser is killed: only its worker, three times in each run.
 
 As a trial I also put the second store under all of `test/`, on a backend that logs to a file so that folders could be copied. 361 of 496 tests passed. I read the first failure of each of the rest.
 Nearly all open a stored folder of an earlier release, or look into or damage the first store's files. Two failed in code that is no store's, and passed once that had changed. One timed out, which I did not trace.
@@ -71,6 +71,22 @@ Nearly all open a stored folder of an earlier release, or look into or damage th
 | Reading them all; attaching them | to 10 MiB; to 23 | the same |
 
 The rise in attaching is the library's batch of 4 MiB, a few times over. A save is five transactions, and four of them are the marks'. Keeping those in memory would spare two. That is not done.
+
+### From outside
+
+Another model then drove the library in both browsers, with a cheap passphrase, paired with a native peer through the real relay and mailbox. It checked each confirmed save and attachment against its own record. That harness is not kept.
+
+| Trial | Chromium; Firefox | Result |
+|---|---|---|
+| SIGKILL of the whole browser while it saves or attaches 5 MiB, half of them just as one is confirmed | 16; 16 | Each had 156 confirmed saves and 7 or 8 attachments. None was lost, there was no alarm, and the peer ended with all |
+| SIGKILL within 1.5 s of connecting, with edits and 5 MiB to fetch | 10; 10 | No alarm. One more sync brought all 100 records and 10 attachments |
+| A second real tab | 1; 1 | `in-use`, and a reader works. It opens once the first has closed, or has left the page in mid-save, with all that was confirmed |
+| The site cleared while idle; its database deleted in mid-save; only the marks' deleted | 1 each | `replaced`, and pairing again works; the same; no alarm |
+| The site cleared in mid-save | 7; 5, and 20; 20 after the fix | [A stall, and a wrong code](bugs/a-cleared-site-stalls-a-save-for-a-minute.md) |
+| One file of the profile deleted, or given a wrong bit | 2 and 1; none | [A deleted one locked the vault](bugs/one-lost-file-of-chromium-locks-the-vault.md). The bit was mended |
+
+For the native programs, 25 trials of a bad bit or sector gave 18 salvages and 7 with no effect, and no silent wrong answer. 15 black-box cases of damaged stores, copies, full disks and mailboxes passed.
+It also found that `go test` gave a cached pass after a change to a file for js alone, so the runner now reads the program's folders. Still not tried: a power cut, WebKit, `wss://`, and a kill during pairing or a move.
 
 ### Wrong guesses
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"syscall/js"
 	"testing"
 
 	"keystead.example/keystead"
@@ -75,5 +76,21 @@ func TestMishapClearedStorageClosesTheVaultAndSaysWhy(t *testing.T) {
 	}
 	if _, err := keystead.Open(bounded(t), keystead.Options{Dir: "cleared"}); !errors.Is(err, keystead.ErrNoVault) {
 		t.Error(err)
+	}
+}
+
+func TestMishapOnlyTheSaveThatAClearingCutsIsInDoubt(t *testing.T) {
+	v, _ := create(bounded(t), "cut")
+	js.Global().Get("Function").New(`const put = IDBObjectStore.prototype.put;
+		IDBObjectStore.prototype.put = function (...args) {
+			IDBObjectStore.prototype.put = put;
+			indexedDB.deleteDatabase("keystead");
+			return Object.assign(put.apply(this, args), { onsuccess: () => this.transaction.abort() });
+		}`).Invoke()
+	if _, err := save(v, "bank"); !errors.Is(err, keystead.ErrMaybeSaved) || !errors.Is(err, webstore.ErrCleared) {
+		t.Fatal(err)
+	}
+	if _, err := save(v, "mail"); keystead.ErrorCode(err) != "replaced" {
+		t.Fatal(keystead.ErrorCode(err), err)
 	}
 }

@@ -3,6 +3,7 @@ package indexeddb
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"sync"
 	"syscall/js"
 
@@ -85,6 +86,8 @@ func (d *Database) transact(mode, durability string, begin func(w *waiter, entri
 		tx = conn.Call("transaction", objectStore, mode, map[string]any{"durability": durability})
 		w.on(tx, "complete", func() { w.end(nil) })
 		w.on(tx, "abort", func() { w.end(explain(tx.Get("error"))) })
+		// A transaction that begins just as the browser closes the connection is never aborted.
+		w.on(conn, "close", func() { w.end(webstore.ErrDisconnected) })
 		begin(w, tx.Call("objectStore", objectStore))
 	})
 	if err != nil {
@@ -125,10 +128,12 @@ func (d *Database) read(ask func(entries js.Value) []js.Value) (results []js.Val
 	})
 }
 
-// Get implements webstore.Backend.
+// Get implements webstore.Backend. A value that the browser has lost comes as empty, and so fails its checksum.
 func (d *Database) Get(key string) ([]byte, error) {
 	results, err := d.read(func(entries js.Value) []js.Value { return []js.Value{entries.Call("get", key)} })
-	if err != nil {
+	if errors.Is(err, errUnreadable) {
+		return []byte{}, nil
+	} else if err != nil {
 		return nil, err
 	}
 	return fromJS(results[0]), nil
@@ -141,13 +146,20 @@ func keysUnder(prefix, after string) js.Value {
 
 // Range implements webstore.Backend.
 func (d *Database) Range(prefix, after string, limit int) ([]webstore.Entry, error) {
-	results, err := d.read(func(entries js.Value) []js.Value {
-		args := []any{keysUnder(prefix, after)}
+	all := func(entries js.Value, method string) js.Value {
 		if limit > 0 {
-			args = append(args, limit)
+			return entries.Call(method, keysUnder(prefix, after), limit)
 		}
-		return []js.Value{entries.Call("getAllKeys", args...), entries.Call("getAll", args...)}
+		return entries.Call(method, keysUnder(prefix, after))
+	}
+	results, err := d.read(func(entries js.Value) []js.Value {
+		return []js.Value{all(entries, "getAllKeys"), all(entries, "getAll")}
 	})
+	if lost := err; errors.Is(lost, errUnreadable) {
+		if results, err = d.read(func(entries js.Value) []js.Value { return []js.Value{all(entries, "getAllKeys")} }); err == nil {
+			return d.oneByOne(results[0], lost)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -155,6 +167,23 @@ func (d *Database) Range(prefix, after string, limit int) ([]webstore.Entry, err
 	found := make([]webstore.Entry, keys.Length())
 	for i := range found {
 		found[i] = webstore.Entry{Key: keys.Index(i).String(), Value: fromJS(values.Index(i))}
+	}
+	return found, nil
+}
+
+// oneByOne reads around the values that the browser has lost. What it reads is not of one moment, which could look
+// like damage. So it fails with lost unless there is damage in any case.
+func (d *Database) oneByOne(keys js.Value, lost error) (found []webstore.Entry, err error) {
+	for i := range keys.Length() {
+		e := webstore.Entry{Key: keys.Index(i).String()}
+		if e.Value, err = d.Get(e.Key); err != nil {
+			return nil, err
+		} else if e.Value != nil {
+			found = append(found, e)
+		}
+	}
+	if !slices.ContainsFunc(found, func(e webstore.Entry) bool { return len(e.Value) == 0 }) {
+		return nil, lost
 	}
 	return found, nil
 }

@@ -92,6 +92,20 @@ func TestAConnectionDroppedInASaveIsReported(t *testing.T) {
 	has(t, must(folder.Open()), "3")
 }
 
+// A transaction that begins as the site is cleared gets no event at all, in both engines. Only its connection does.
+func TestAConnectionThatTheBrowserClosesEndsTheWait(t *testing.T) {
+	db, _, s := newStore()
+	must(0, save(s, "1"))
+	undo := meddle("IDBDatabase", "transaction", `if (calls == 1) {
+		result.addEventListener("complete", (event) => { event.stopImmediatePropagation(); this.dispatchEvent(new Event("close")) })
+	}`)
+	defer undo()
+	before := db.conn
+	if must(0, s.Check()); db.conn.Equal(before) {
+		t.Error("the closed connection is still in use")
+	}
+}
+
 func TestAnExceptionAmidTheWritesUndoesThem(t *testing.T) {
 	_, folder, s := newStore()
 	must(0, save(s, "1"))
@@ -102,6 +116,24 @@ func TestAnExceptionAmidTheWritesUndoesThem(t *testing.T) {
 	}
 	has(t, s, "1")
 	has(t, must(folder.Open()), "1")
+}
+
+func TestAValueThatTheBrowserHasLostIsDamage(t *testing.T) {
+	_, folder, s := newStore()
+	must(0, save(s, "1"))
+	const lost = `throw new DOMException("planted", "NotReadableError")`
+	defer meddle("IDBObjectStore", "getAll", `if (args[0].lower.endsWith("/e/")) `+lost)()
+	if _, err := folder.Open(); err == nil || errors.Is(err, kv.ErrDamaged) {
+		t.Fatalf("with each value still there: %v", err)
+	}
+	defer meddle("IDBObjectStore", "get", `if (/\/e\/.61$/.test(args[0])) `+lost)() // The key "a".
+	if _, err := folder.Open(); !errors.Is(err, kv.ErrDamaged) {
+		t.Fatal(err)
+	}
+	left := must(folder.Salvage(func(_, _ []byte) (kv.Table, bool) { return kv.Log, true }))
+	if a, b := must(left.Get(kv.Log, []byte("a"))), must(left.Get(kv.Log, []byte("b"))); a != nil || string(b) != "1" || left.Found().Whole {
+		t.Fatalf("the salvage has %q and %q, and found %+v", a, b, left.Found())
+	}
 }
 
 func TestADeletedDatabaseIsReportedAsCleared(t *testing.T) {

@@ -14,6 +14,9 @@ const patience = time.Minute
 
 var errSilent = fmt.Errorf("%w: it did not answer for %v", webstore.ErrDisconnected, patience)
 
+// errUnreadable is for good. Chromium keeps each large value in a file of its own, and says this once that is gone.
+var errUnreadable = errors.New("the browser has lost a value of its database")
+
 // waiter turns some callbacks into one result.
 type waiter struct {
 	result  chan error
@@ -30,11 +33,11 @@ func (w *waiter) end(err error) {
 	}
 }
 
-// on handles an event, until wait returns.
+// on handles an event, until wait returns. Several waiters may share a target.
 func (w *waiter) on(target js.Value, event string, handle func()) {
 	f := js.FuncOf(func(js.Value, []js.Value) any { handle(); return nil })
-	target.Set("on"+event, f)
-	w.release = append(w.release, func() { target.Set("on"+event, nil); f.Release() })
+	target.Call("addEventListener", event, f)
+	w.release = append(w.release, func() { target.Call("removeEventListener", event, f); f.Release() })
 }
 
 func (w *waiter) wait() error {
@@ -94,6 +97,8 @@ func explain(exception js.Value) error {
 	switch exception.Get("name").String() {
 	case "QuotaExceededError":
 		return webstore.ErrFull
+	case "NotReadableError":
+		return fmt.Errorf("%w (%w)", errUnreadable, said)
 	case "InvalidStateError", "AbortError", "UnknownError":
 		return fmt.Errorf("%w (%w)", webstore.ErrDisconnected, said)
 	}
