@@ -20,7 +20,6 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A removed device's late edit can still apply, and is then in doubt](a-late-edit-can-still-apply.md)
 - [Damage to both copies of an act or a seal cost more than was in them](a-lost-sector-can-cost-a-sole-device-more.md)
 - [After some 60 renewals, a newcomer is not told that it is suspended](a-newcomer-beyond-the-welcome-is-not-told.md)
-- [Beside two running copies, a peer is late to call their edit synced](a-peer-beside-two-copies-is-late-to-call-an-edit-synced.md)
 - [A shed dial makes an edit late](a-shed-dial-makes-an-edit-late.md)
 - [A removed device under new keys can fail a newcomer's `sync` for a week](a-thief-poses-as-a-stranger.md)
 - [A thief can use up a vault's identities](a-thief-uses-up-the-identities.md)
@@ -567,6 +566,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [A synced password vanished if it was replaced, and its device then removed](a-replaced-held-value-is-listed-nowhere.md)
 - [A restored device writes over the edit that it had left in the mailboxes](a-restored-device-overwrites-its-left-edit.md)
 - [A check-in drops a left edit before it is uploaded again](a-check-in-drops-a-left-edit.md)
+- [Beside two running copies, a peer is late to call their edit synced](a-peer-beside-two-copies-is-late-to-call-an-edit-synced.md)
 - [A restored device refused the owner's word](a-restored-device-refuses-the-owners-word.md)
 - [`backup --force` and `export --force` destroy the only fuller file](a-restored-disk-replaces-a-fuller-file.md)
 - [`status` and `export` knew nothing of a rival record](a-rival-passes-status-and-export.md)

@@ -161,6 +161,10 @@ func (x *Exchange) spared(p *replica.Peer) bool {
 	if p.Spared == 0 || hasGap || p.Stated.Roster != x.replica.Roster().Digest || len(p.Wants)+len(p.Hints) > 0 {
 		return false
 	}
+	// A copied author's own word does not make its edit synced, so each holder must be heard itself.
+	if slices.ContainsFunc(x.replica.Peers.All(), func(author *replica.Peer) bool { return len(author.Copies) > 0 && x.note(p).vouched[author.ID] > 0 }) {
+		return false
+	}
 	for _, n := range slices.Backward(x.replica.Graph().Log()) {
 		if n.Pos <= p.Spared {
 			break
