@@ -36,6 +36,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [After a move, the old paper key opens `moved-from` and its damaged files](the-old-paper-key-opens-the-vault-that-was-left.md)
 - [With fourteen mailboxes and faulty datagrams, a device can pass the idle budget](untraced-chatter-on-fourteen-mailboxes.md)
 - [Scripts in which devices do not settle in time](untraced-scripts-that-do-not-settle.md)
+- [A new machine whose sponsor is removed doubts a sleeping peer](new-machines-doubt-a-sleeper.md)
 
 ## Limits
 
@@ -566,6 +567,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [A synced password vanished if it was replaced, and its device then removed](a-replaced-held-value-is-listed-nowhere.md)
 - [A restored device writes over the edit that it had left in the mailboxes](a-restored-device-overwrites-its-left-edit.md)
 - [A check-in drops a left edit before it is uploaded again](a-check-in-drops-a-left-edit.md)
+- [Devices that are all paired again doubt a sleeping peer](devices-that-are-all-paired-again-doubt-a-sleeper.md)
 - [Beside two running copies, a peer is late to call their edit synced](a-peer-beside-two-copies-is-late-to-call-an-edit-synced.md)
 - [A restored device refused the owner's word](a-restored-device-refuses-the-owners-word.md)
 - [`backup --force` and `export --force` destroy the only fuller file](a-restored-disk-replaces-a-fuller-file.md)

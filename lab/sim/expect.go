@@ -97,6 +97,9 @@ var facts = map[string]func(*device, *line) string{
 		held := slices.Collect(d.w.model.In(d.Disk.Holds))
 		return fmt.Sprint(len(slices.DeleteFunc(held, func(r *model.Revision) bool { return r.Kind != format.Checkpoint })))
 	},
+	"unopened": func(d *device, _ *line) string {
+		return yes(slices.ContainsFunc(d.Core.Lacks(), func(l status.Lack) bool { return l.Reason == status.Unopened }))
+	},
 	"left": func(d *device, _ *line) string {
 		left := d.inquiry.Verdict().Left
 		return yes(left != nil && left.Enough())

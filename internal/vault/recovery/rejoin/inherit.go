@@ -248,8 +248,7 @@ func (rj *Rejoiner) sealedCarriedEdits() (edits []carried.Entry, summarizers []f
 // ownLeases returns the FormerLeases of a successor in this folder. A change ends a lease, so no statement
 // under it shows more than this store has. But a store that was put back or copied has leapt past another's counters.
 func (rj *Rejoiner) ownLeases() map[format.DeviceID]uint64 {
-	leases := map[format.DeviceID]uint64{}
-	maps.Copy(leases, rj.unread.FormerLeases())
+	leases := rj.unread.FormerLeases()
 	if !rj.local.IsRestored() && !rj.rollback.MetCopy() {
 		leases[rj.local.ID] = rj.rollback.DepositedUpTo()
 	}

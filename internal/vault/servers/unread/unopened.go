@@ -1,8 +1,6 @@
 package unread
 
 import (
-	"cmp"
-
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
@@ -66,5 +64,6 @@ func (dp *Deposits) accountedFor(p *peers.Peer) (counter uint64) {
 		}
 	}
 	// Nobody echoes a statement of version 1. If its writer was this very folder, nobody ever will.
-	return cmp.Or(counter, dp.state.FormerLeases[p.ID])
+	// The echoes also go with the keys of those who made them.
+	return max(counter, dp.state.FormerLeases[p.ID])
 }
