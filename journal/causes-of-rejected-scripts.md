@@ -50,18 +50,19 @@ Fresh sweeps, on the merge alone, with one script in eight of the longer kind:
 | Code | First seed | Scripts | Failed |
 |---|---|--:|---|
 | Before | 70000001 | 70,000 | 2: doubled, which A ends, and move |
-| Before | 72000001 | 90,000 | 3: unsettled, move, displaced |
+| Before | 72000001, 72100001 | 90,000 and 81,000 | 7: two revived, two move, unsettled, displaced, twice |
 | A to D | 71000001 | 116,000 | 6: three revived, unsettled, and two from a mistake in the model's new check of refusals, since corrected |
-| A to D | 72000001 | 106,000 | 4: the same three as before, and displaced |
+| A to D | 72000001 | 199,000 | 8: the first six of those, displaced, and a needless wait |
 | And no kept copy | 72000001 | 44,000 | 3: two as before, and one that it had caused |
 | And E | 72000001 | 18,000 | 1, as before. Too few to judge |
 | And F | 72000001 | 9,000 | 0. Too few to judge |
 
-A refusal changes what the rest of a script does, so one seed failed only with A to D. Every script that was shrunk from their failures fails on the earlier code too, but for the two of the model's mistake.
+A refusal changes what the rest of a script does, so one seed failed only with A to D. Every script that was shrunk from their failures fails on the earlier code too, but for the two of the model's mistake, and the needless wait.
+There a purge waits for a "discard" that nobody gave, probably the mark with which a save settles an unlisted removal. No sweep found a value of the kinds `lost` or `unheld`, before or after.
 
 ## What I recommend next
 
-1. **Take reserves out of `held`.** They are in 15 of the 30 open samples, and in most new ones that revive a value. Let a stranded reserve only join the history, from where the owner restores it by a plain save. Then nothing needs to know two acceptances as one, and the flag `WriteRevives` is only read. The model's `revives` goes too. It was not tried: it changes what stored vaults list, and what a crossed restore promises.
+1. **Take reserves out of `held`.** They are in 17 of the 33 open samples, and in most new ones that revive a value. Let a stranded reserve only join the history, from where the owner restores it by a plain save. Then nothing needs to know two acceptances as one, and the flag `WriteRevives` is only read. The model's `revives` goes too. It was not tried: it changes what stored vaults list, and what a crossed restore promises.
 2. **Then E**, if its price is acceptable, for the group `history`. A held kept copy should be unlisted in `undecided` whenever the record has its value. A move could then leave it out and change no listing.
 3. Have a second reader judge the three samples in which I blame the model.
 
