@@ -37,6 +37,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [With fourteen mailboxes and faulty datagrams, a device can pass the idle budget](untraced-chatter-on-fourteen-mailboxes.md)
 - [Scripts in which devices do not settle in time](untraced-scripts-that-do-not-settle.md)
 - [A new machine whose sponsor is removed doubts a sleeping peer](new-machines-doubt-a-sleeper.md)
+- [Left edits are missing, with the doubt `no-key`, after both devices are put back](left-edits-stay-without-a-key-after-restores.md)
 
 ## Limits
 
