@@ -62,7 +62,7 @@ There a purge waits for a "discard" that nobody gave, probably the mark with whi
 
 ## What I recommend next
 
-1. **Take reserves out of `held`.** They are in 17 of the 33 open samples, and in most new ones that revive a value. Let a stranded reserve only join the history, from where the owner restores it by a plain save. Then nothing needs to know two acceptances as one, and the flag `WriteRevives` is only read. The model's `revives` goes too. It was not tried: it changes what stored vaults list, and what a crossed restore promises.
+1. **Take reserves out of `held`.** They are in 17 of the 34 open samples, and in most new ones that revive a value. Let a stranded reserve only join the history, from where the owner restores it by a plain save. Then nothing needs to know two acceptances as one, and the flag `WriteRevives` is only read. The model's `revives` goes too. It was not tried: it changes what stored vaults list, and what a crossed restore promises.
 2. **Then E**, if its price is acceptable, for the group `history`. A held kept copy should be unlisted in `undecided` whenever the record has its value. A move could then leave it out and change no listing.
 3. Have a second reader judge the three samples in which I blame the model.
 
