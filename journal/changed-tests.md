@@ -1214,3 +1214,12 @@ Each fault in that column was planted, and the check missed it before its mend. 
 | The library's tests use a network in memory | **Narrower:** only a few still use real sockets | |
 | The page's tests in two browsers | As strict in Firefox, but new keys after a catching up are no longer driven | |
 | Rebuilt records also draw further addresses, and one test leaves `url2` out of its comparison | Stricter. It had never drawn that field | |
+
+## Further addresses in the tests of rebuilt records
+
+Another model read these two changes again, and planted one fault: a choice between sites drops the winner's own `url2` too. Its mend has had no second reader.
+
+| Change | Verdict | Mend |
+|---|---|---|
+| `TestNoRebuildGivesASiteAnothersValue` draws `url2` and patterns, and asks for their pages | Stricter, and stands. Each earlier field is now drawn one time in six, not four | |
+| `TestARebuiltRecordKeepsTheShownSitesOwnLogin` draws them too, but leaves `url2` out of its comparison | As strict for the earlier fields, but **blind** to the new one: both tests passed with the fault | The shown site's own `url2` must still get its password. The fault now fails at the first script |

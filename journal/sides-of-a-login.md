@@ -18,3 +18,4 @@ Each password is a side, with the other fields as its writer had them. The brows
 **Wrong guesses.** Making a side for every value in conflict gave one site's password beside the other's one-time key, and a conflict of notes paired bob with ann's password. So passwords come first, and another value makes a side only if none has it yet.
 Trusting every parent leaked after a move to a new vault, which puts the old values of both sides in one line. A property test showed that at its first try. A moved change now follows only its own device's earlier ones.
 Taking every new address for a move [leaked once the conflict was settled](bugs/settled-address-gets-the-other-sites-values.md).
+So did [a third address, or a removal](bugs/a-third-address-got-both-sites-logins.md). Those now keep only what every side had.

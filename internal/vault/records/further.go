@@ -45,10 +45,15 @@ func (b branches) withoutLosers(h Heads) Heads {
 				winners = append(winners, saved)
 			}
 		}
-		if chosen, _ := c.address(); winners == nil {
-			winners = []site.Site{chosen}
-		}
-		left = slices.DeleteFunc(left, func(w Write) bool { return !b.saw(b.first(w), c.Write) && c.past.goesOnlyWithLosers(w, c.Key, winners) })
+		left = slices.DeleteFunc(left, func(w Write) bool {
+			losesTo := func(sites ...site.Site) bool {
+				return !b.saw(b.first(w), c.Write) && c.past.goesOnlyWithLosers(w, c.Key, sites)
+			}
+			if winners != nil {
+				return losesTo(winners...)
+			}
+			return slices.ContainsFunc(c.sides(), func(side site.Site) bool { return losesTo(side) })
+		})
 	}
 	return left
 }

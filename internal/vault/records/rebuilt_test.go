@@ -189,6 +189,11 @@ func TestARebuiltRecordKeepsTheShownSitesOwnLogin(t *testing.T) {
 				own := map[string]map[string]string{twoSites[0]: recordstest.Must(a.Get("login")).Fields, twoSites[1]: recordstest.Must(b.Get("login")).Fields}
 				d := rebuilds[step](t, meetings[meeting](t, a, b), 4)
 				host, _, _ := strings.Cut(recordstest.Must(d.Get("login")).Fields["url"], "/")
+				if second := own[host]["url2"]; second != "" {
+					if l := d.Logins(recordstest.Must(site.ParsePage(second))); len(l) != 1 || l[0].Fields["password"] != own[host]["password"] {
+						t.Fatalf("after %s and %s, %s gets %v, want the password of %v", meeting, step, second, l, own[host])
+					}
+				}
 				delete(own[host], "url2") // A page is not told of other addresses while they may be another site's.
 				got := d.Logins(recordstest.Must(site.ParsePage(host)))[0].Fields
 				if delete(got, "url2"); !maps.Equal(got, own[host]) {

@@ -157,11 +157,11 @@ func (b branches) savedIn(key string, page site.Site, w Write) (here, anywhere b
 	return here, anywhere
 }
 
-// takesAlong reports whether an address was saved for all that its writer had. One that was chosen from those of several sites, or put back, was not.
+// takesAlong reports whether an address was saved for all that its writer had. One that replaced those of several sites, or was put back, was not.
 func (b branches) takesAlong(address Write) bool {
 	_, putBack := b.putBack[address.Slot()]
 	rivals := b.before(address).had(address, address.Key)
-	return !putBack && (!isChoice(address, rivals) || !ofSeveralSites(rivals))
+	return !putBack && !ofSeveralSites(rivals)
 }
 
 // before returns the record as w's writer found it.
@@ -194,19 +194,34 @@ func ofSeveralSites(writes Heads) bool {
 	return len(sites) > 1
 }
 
-// choice is a write that picked one of the rival addresses which it replaced.
+// choice is a write that picked one of the rival addresses which it replaced, or ended a conflict between sites with none of them.
 type choice struct {
 	Write
 	rivals Heads
 	past   branches
 }
 
+// sides returns the sites that a value must have been saved for, all of them, to come along. A third address or a removal
+// does not say which side was meant, so it keeps only what each side had.
+func (c choice) sides() (sites []site.Site) {
+	of := c.rivals
+	if isChoice(c.Write, c.rivals) {
+		of = Heads{c.Write}
+	}
+	for _, w := range of {
+		if saved, ok := w.address(); ok {
+			sites = append(sites, saved)
+		}
+	}
+	return sites
+}
+
 func (b branches) choices() (all []choice) {
 	for key, writes := range b.writes {
 		for _, w := range writes {
-			if _, ok := w.address(); ok {
+			if site.IsField(key[1:]) {
 				past := b.before(w)
-				if rivals := past.had(w, key); isChoice(w, rivals) {
+				if rivals := past.had(w, key); isChoice(w, rivals) || ofSeveralSites(rivals) {
 					all = append(all, choice{w, rivals, past})
 				}
 			}
@@ -224,11 +239,13 @@ func (b branches) leftBehind(page site.Site) func(Write) bool {
 		_, accepted := w.Of.Accepts() // A snapshot forgets what its author had seen.
 		return !site.IsField(w.Key[1:]) && slices.ContainsFunc(choices, func(c choice) bool {
 			chosen, _ := c.address()
-			taken, anywhere := c.past.meantFor(chosen, w)
-			here, _ := c.past.meantFor(page, w)
+			here, anywhere := c.past.meantFor(page, w)
 			had := b.had(w, c.Key)
 			lost := fitsOne(page, c.rivals) && !page.Gets(chosen)
-			comesAlong := (taken || fitsOne(chosen, had)) && !lost
+			comesAlong := !lost && !slices.ContainsFunc(c.sides(), func(side site.Site) bool {
+				taken, _ := c.past.meantFor(side, w)
+				return !taken && !fitsOne(side, had)
+			})
 			return !b.saw(w, c.Write) && (anywhere || accepted && ofSeveralSites(c.rivals)) && !here && !fitsOne(page, had) && !comesAlong
 		})
 	}
