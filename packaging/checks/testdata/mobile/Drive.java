@@ -134,6 +134,7 @@ public class Drive {
         Options options = options("recovered");
         StringBuffer origin = new StringBuffer();
         options.setBackupChecker(origin::append);
+        options.setKeep("laptop\nphone");
         Vault recovered = Mobile.recover(options, paperKey, "recovered", PASSPHRASE, true, from);
         expect(origin.toString(), "\"Device\":\"laptop\"");
         expect(recovered.get("mail"), "\"password\":\"two\"");
