@@ -19,6 +19,7 @@ To understand today's design, start with these:
 | History | [erasing-by-agreement](erasing-by-agreement.md) | why nothing is erased until every device has agreed, and what that costs |
 | | [what-an-edit-has-seen](what-an-edit-has-seen.md) | why a purge ends only what it names, and housekeeping is no edit |
 | | [refusing-crossings](refusing-crossings.md) | two waits, and no acceptance of a held purge |
+| | [causes-of-rejected-scripts](causes-of-rejected-scripts.md) | why a purge waits for another device's, and what the model still rejects |
 | | [no-clock-excuses-anything](no-clock-excuses-anything.md) | six guards that asked a clock, and what each costs without one |
 | | [old-values](old-values.md), [regaining-old-values](regaining-old-values.md) | keeping every earlier value, also those that a checkpoint left out |
 | | [exact-history](exact-history.md) ‡ | erasing old revisions and still knowing which they were |

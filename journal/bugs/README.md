@@ -20,24 +20,33 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A removed device's late edit can still apply, and is then in doubt](a-late-edit-can-still-apply.md)
 - [Damage to both copies of an act or a seal cost more than was in them](a-lost-sector-can-cost-a-sole-device-more.md)
 - [After some 60 renewals, a newcomer is not told that it is suspended](a-newcomer-beyond-the-welcome-is-not-told.md)
+- [A purge by release 0.6.0 erased old values that it had never seen](a-purge-by-a-clock-erases-what-it-never-saw.md)
+- [A restored folder that is removed and paired again does not read its old slot](a-rejoined-folder-does-not-read-its-old-slot.md)
 - [A shed dial makes an edit late](a-shed-dial-makes-an-edit-late.md)
 - [A removed device under new keys can fail a newcomer's `sync` for a week](a-thief-poses-as-a-stranger.md)
 - [A thief can use up a vault's identities](a-thief-uses-up-the-identities.md)
+- [A disk that goes back to 0.7.0 writes over what 0.8.0 had left in its slot](an-earlier-release-overwrites-a-left-edit.md)
 - [An edit can expire early behind a large backlog](an-edit-expires-early-behind-a-large-backlog.md)
 - [An edit takes up to two hours if only the outer mailboxes deliver](an-edit-is-late-through-the-outer-mailboxes.md)
+- [After `purge --history`, an import cannot tell a purged password from a new one](an-import-cannot-tell-a-purged-password-from-a-new-one.md)
+- [An import on a device that has not synced brings a deleted login back](an-import-made-apart-revives-a-deleted-login.md)
 - [An idle device spends more than its budget while a peer is away](idle-budget-is-missed-while-a-peer-is-away.md)
+- [If two devices import different exports while apart, the older password can be shown](imports-made-apart-show-the-older-password.md)
+- [Left edits are missing, with the doubt `no-key`, after both devices are put back](left-edits-stay-without-a-key-after-restores.md)
 - [Mailboxes are back late after an outage](mailboxes-are-back-late-after-an-outage.md)
+- [A new machine whose sponsor is removed doubts a sleeping peer](new-machines-doubt-a-sleeper.md)
 - [One address can use up a month's traffic, and could fill a small disk](one-address-uses-up-a-month-or-a-small-disk.md)
 - [Rare scripts that the model rejects](rare-scripts-that-the-model-rejects.md)
 - [Rare failures of the simulator that have no holes](remainders-from-long-sweeps.md)
 - [What fixed bugs have left](remainders-of-fixed-bugs.md)
 - [Small faults that have no test yet](small-faults-with-no-test.md)
+- [Smaller faults of a second import](smaller-faults-of-a-second-import.md)
 - [The ssh-agent cannot read a key in most of OpenSSH's other ciphers](ssh-agent-lacks-some-ciphers.md)
 - [After a move, the old paper key opens `moved-from` and its damaged files](the-old-paper-key-opens-the-vault-that-was-left.md)
+- [Two logins of one path share their fields, if their addresses are in different fields](twins-with-no-address-in-conflict-share-fields.md)
+- [Two tests each failed once on an overloaded machine](two-tests-failed-once-under-load.md)
 - [With fourteen mailboxes and faulty datagrams, a device can pass the idle budget](untraced-chatter-on-fourteen-mailboxes.md)
 - [Scripts in which devices do not settle in time](untraced-scripts-that-do-not-settle.md)
-- [A new machine whose sponsor is removed doubts a sleeping peer](new-machines-doubt-a-sleeper.md)
-- [Left edits are missing, with the doubt `no-key`, after both devices are put back](left-edits-stay-without-a-key-after-restores.md)
 
 ## Limits
 
@@ -465,7 +474,9 @@ Each of these has the argument why no program could do better, a second reading 
 - [A browser's update missed a record that had been merged with its twin](a-browser-update-misses-a-merged-record.md)
 - [A busier device's edits pass for the newest](a-busier-devices-edits-pass-for-the-newest.md)
 - [A cancelled `ReceivePush` returns before it has let go of the folder](a-cancelled-wake-keeps-the-folder.md)
+- [A check-in drops a left edit before it is uploaded again](a-check-in-drops-a-left-edit.md)
 - [A checkpoint changes whether undo deletes a record again](a-checkpoint-changes-whether-undo-deletes-again.md)
+- [A site that was cleared during a save stalled the vault for a minute, or left every later call in doubt](a-cleared-site-stalls-a-save-for-a-minute.md)
 - [A step of the clock deleted the kept files of a damaged store](a-clock-step-deletes-kept-files.md)
 - [A closed tab came back unlocked](a-closed-tab-comes-back-unlocked.md)
 - [A copied value outlived a purge that saw its original](a-copied-value-outlives-a-purge-that-saw-its-original.md)
@@ -495,6 +506,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [A follower leaves behind a save of an equal value](a-follower-leaves-behind-an-equal-value.md)
 - [A follower lost the removal of a field whose history it had purged](a-follower-loses-a-removal-whose-history-it-purged.md)
 - [A follower offered a purge that the first device had applied](a-follower-offers-a-purge-that-the-mover-had.md)
+- [After a move, accepting all put an old value beside the present one](a-follower-offers-an-old-value-as-present.md)
 - [A follower's accepted delete did not delete](a-followers-accepted-delete-does-not-delete.md)
 - [A follower's objection can hide two of the owner's values](a-followers-objection-hides-two-values.md)
 - [A follower's objection undid the owner's own passwords](a-followers-objection-undoes-the-owners-own-passwords.md)
@@ -507,6 +519,8 @@ Each of these has the argument why no program could do better, a second reading 
 - [A `join` that was killed forgot its network flags](a-killed-join-forgets-its-network-flags.md)
 - [A thief's late edit was a plain answer under a checkpoint that all had agreed to](a-late-edit-stays-under-an-agreed-checkpoint.md)
 - [A device that comes late to a standby relay waits for the next routine call](a-late-standby-relay-waits-for-the-next-call.md)
+- [After a purge of the history, or a stay in the trash, an export made a dead password current](a-later-export-makes-a-dead-password-current.md)
+- [A later export left a dead password in silence, or gave one site another's](a-later-export-misleads-in-longer-stories.md)
 - [A lease on a standby relay loses a peer's calls, and nobody is asked](a-lease-on-standby-loses-calls.md)
 - [A restored device's left backlog counted as read where only its head lay](a-left-backlog-is-lost-behind-six-mailboxes.md)
 - [New keys lose an edit that the old ones had left in the mailboxes](a-left-edit-behind-a-forgotten-removal.md)
@@ -531,6 +545,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [A move makes the purge of a thief whom nobody removed final](a-move-makes-an-unremoved-thiefs-purge-final.md)
 - [A move scrambled a history with a wrong date](a-move-scrambles-a-history-with-a-wrong-date.md)
 - [A move that could not tell the other devices said nothing](a-move-that-told-nobody-says-nothing.md)
+- [A new device undid the owner's older edits with the thief's](a-new-device-undid-the-owners-older-edits.md)
 - [A new paper key forgets which mailboxes have lied](a-new-paper-key-forgets-convictions.md)
 - [A change of passphrase deletes the vault that a move left, and does not say so](a-new-passphrase-deletes-the-vault-that-was-left.md)
 - [At a very small quota, a newcomer that takes turns with a wrong clock can stall](a-newcomer-in-turns-stalls-at-a-small-quota.md)
@@ -539,12 +554,13 @@ Each of these has the argument why no program could do better, a second reading 
 - [Part of a large edit in a checkpoint cast no doubt, and its alarm outlasted it](a-part-in-a-checkpoint-left-a-stale-alarm.md)
 - [A passkey that came to KeePassXC from Bitwarden could not sign in](a-passkey-on-one-line-is-unusable.md)
 - [A key pasted at a hidden prompt ran on into the shell](a-paste-runs-on-into-the-shell.md)
+- [Beside two running copies, a peer is late to call their edit synced](a-peer-beside-two-copies-is-late-to-call-an-edit-synced.md)
 - [A peer waited for edits that a restore had lost](a-peer-waits-for-edits-that-a-restore-lost.md)
 - [A piece of an erased snapshot never reached the attic](a-piece-of-a-forgotten-checkpoint-missed-the-attic.md)
 - [A purge accepted after a move erases an old value that it never saw](a-purge-accepted-after-a-move-erases-an-unseen-old-value.md)
 - [After damage, a purge before the refill reused a revision's number](a-purge-before-the-refill-reused-a-number.md)
-- [A purge by release 0.6.0 erased old values that it had never seen](a-purge-by-a-clock-erases-what-it-never-saw.md)
 - [A purge erased old values that it had never seen](a-purge-erases-old-values-that-it-never-saw.md)
+- [A purge or discard erased what another device's had only hidden](a-purge-erases-what-another-purge-hides.md)
 - [After `purge --history`, a new token took the old one's expiry](a-purge-gives-a-token-the-old-expiry.md)
 - [A purge put an older edit first in the log](a-purge-puts-an-older-edit-first-in-the-log.md)
 - [After `purge --history`, git was given its copy of a replaced token](a-purged-history-gives-git-its-old-copy.md)
@@ -567,9 +583,6 @@ Each of these has the argument why no program could do better, a second reading 
 - [After crossed `servers set`, a renewal changed the list, and `sync` exited 0 without an edit](a-renewal-flips-crossed-lists.md)
 - [A synced password vanished if it was replaced, and its device then removed](a-replaced-held-value-is-listed-nowhere.md)
 - [A restored device writes over the edit that it had left in the mailboxes](a-restored-device-overwrites-its-left-edit.md)
-- [A check-in drops a left edit before it is uploaded again](a-check-in-drops-a-left-edit.md)
-- [Devices that are all paired again doubt a sleeping peer](devices-that-are-all-paired-again-doubt-a-sleeper.md)
-- [Beside two running copies, a peer is late to call their edit synced](a-peer-beside-two-copies-is-late-to-call-an-edit-synced.md)
 - [A restored device refused the owner's word](a-restored-device-refuses-the-owners-word.md)
 - [`backup --force` and `export --force` destroy the only fuller file](a-restored-disk-replaces-a-fuller-file.md)
 - [`status` and `export` knew nothing of a rival record](a-rival-passes-status-and-export.md)
@@ -578,6 +591,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [A save on a salvaged device reused a revision's number](a-save-before-the-refill-reused-a-number.md)
 - [A save over a stranded value dropped it, and revived the one before](a-save-over-a-stranded-value-dropped-it.md)
 - [A save to a purged record passed for the whole record](a-save-to-a-purged-record-passes-for-the-whole.md)
+- [A second address got the other site's login](a-second-address-got-the-other-sites-login.md)
 - [A new mailbox at a convicted one's address is convicted with no alarm](a-second-conviction-at-one-address-is-silent.md)
 - [A second follower lost what a thief had purged](a-second-follower-loses-what-a-thief-purged.md)
 - [A second follower brought back what the first had purged](a-second-follower-undoes-an-accepted-purge.md)
@@ -607,6 +621,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [A test of connections waited for a standby that was put off](a-test-of-connections-waited-for-standby.md)
 - [A thief's checkpoint could hide old values](a-thiefs-checkpoint-hid-old-values.md)
 - [A machine that a thief paired stayed in, with no doubt, after his removal](a-thiefs-machine-outlives-his-removal.md)
+- [A third address got both sites' logins](a-third-address-got-both-sites-logins.md)
 - [A timer's command answered "was this you?"](a-timer-answered-was-this-you.md)
 - [After `undo --paper`, `history` credited every value to the device that ran it](a-value-that-comes-back-loses-its-writer.md)
 - [A removal took peers back to dead servers, in silence](a-voided-list-strands-peers.md)
@@ -628,6 +643,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [An expired deposit passed for word of its author](an-expired-deposit-passes-for-word-of-its-author.md)
 - [An idle server shed a lone dial](an-idle-server-sheds-a-lone-dial.md)
 - [An imported login is filled in where the old product would not fill it](an-import-fills-where-the-owner-said-never.md)
+- [An import that changed nothing revived a password](an-import-that-changes-nothing-revives-a-password.md)
 - [Some imported passwords are dated by their item's last edit](an-imported-password-is-dated-by-its-items-last-edit.md)
 - [A hash of an imported password outlasted `purge --history`](an-imports-hash-outlasts-a-purged-history.md)
 - [An offer listed a part that never came, and held up the rest for good](an-offer-lists-a-part-that-never-comes.md)
@@ -676,6 +692,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [A damaged store on a disk of its own was not replaced there](damaged-store-on-its-own-disk.md)
 - [Data after a backup's end was ignored](data-after-a-backups-end-is-ignored.md)
 - [Devices stayed away for two minutes after a cap was raised](devices-stay-away-after-a-cap-is-raised.md)
+- [Devices that are all paired again doubt a sleeping peer](devices-that-are-all-paired-again-doubt-a-sleeper.md)
 - [Devices that had met only by mailbox never made a direct link](devices-that-meet-by-mailbox-never-link.md)
 - [Discarding a held copy purged its original](discarding-a-held-copy-purged-its-original.md)
 - [After new keys, `doctor` fails for servers that the vault has left](doctor-fails-for-retired-servers-after-new-keys.md)
@@ -731,6 +748,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [One bad bit refused the whole vault](one-bad-bit-refuses-the-vault.md)
 - [One file imported on two devices can show an old password, and exports its history twice](one-file-imported-on-two-devices.md)
 - [One lost act cost a folder, or its peer](one-lost-act-cost-a-folder.md)
+- [One lost file in Chromium's profile kept the vault from opening, or from syncing](one-lost-file-of-chromium-locks-the-vault.md)
 - [Once any peer had answered, `sync` needed no mailbox](one-peers-answer-excuses-unread-mailboxes.md)
 - [One purged history blocked the undo of a whole folder](one-purged-history-blocks-the-undo-of-a-folder.md)
 - [One rotted attachment stopped every backup](one-rotted-attachment-stopped-every-backup.md)
@@ -740,6 +758,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [The page stayed at "starting" beside a running daemon](page-stays-at-starting.md)
 - [The page's save took an equal value as seen](page-takes-an-equal-value-as-seen.md)
 - [Undo in the page's editor rewrote mixed line ends](page-undo-rewrites-line-ends.md)
+- [Pairing again answered for the owner](pairing-again-answered-for-the-owner.md)
 - [Pairing a salvaged folder again dropped a stranded value](pairing-again-drops-a-stranded-value.md)
 - [Pairing a folder again took 30 seconds more than it needed](pairing-again-waits-for-a-sponsor-that-has-left.md)
 - [Passkeys departed from WebAuthn](passkeys-depart-from-webauthn.md)
@@ -823,6 +842,8 @@ Each of these has the argument why no program could do better, a second reading 
 - [Undo revives a copy whose original was replaced](undo-revives-a-copy-whose-original-was-replaced.md)
 - [`undo --since` offered to trash salvaged records](undo-since-trashes-salvaged-records.md)
 - [`undo` took a later equal value for that of the undone edit](undo-takes-an-equal-value-for-its-own.md)
+- [Undoing a thief's edits brought back one of his own](undoing-a-thiefs-edits-brought-back-his-own.md)
+- [Undoing a thief's purge undid the owner's too](undoing-a-thiefs-purge-undid-the-owners.md)
 - [A vault stopped taking editions](vault-stops-taking-editions.md)
 - [`backup verify` called a whole backup short, after an upgrade from 0.4.0](verify-calls-a-whole-backup-short.md)
 - [Verify passed a chunk with one wrong byte](verify-passed-a-chunk-with-one-wrong-byte.md)

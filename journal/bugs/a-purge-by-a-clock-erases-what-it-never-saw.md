@@ -1,6 +1,8 @@
 # A purge by release 0.6.0 erased old values that it had never seen
 
-State: fixed
+State: open
+
+It is fixed where names prove what the purge had not seen. What stays, below, was found by a reading, and has no test yet.
 
 **Found by** a model tester, as [the same fault of later purges](a-purge-erases-old-values-that-it-never-saw.md).
 

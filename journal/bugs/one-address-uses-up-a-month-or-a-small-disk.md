@@ -7,7 +7,7 @@ State: open
 **Causes.** At the default rate one address could use a cap of 200 GB in under four hours. Its allowance of disk was a sixteenth of `--max-disk`, even on a disk of less than that.
 
 **Fixed: the disk.** The allowance of disk follows the disk, if that is smaller.
-The manual's "two weeks" to fill a store were from before [an earlier fix](S5-one-address-takes-too-much.md).
+The manual's "two weeks" to fill a store were from before [an earlier fix](S5-one-address-denies-service.md).
 
 **Tests.** `TestAnAddressGetsAPartOfTheDiskThatThereIs`. `TestOneAddressCannotUseUpAPublicServersMonth` is expected to fail.
 

@@ -22,7 +22,9 @@ func inHousehold(t *testing.T, test func(*story)) {
 
 func (m machine) pairs(name string) machine {
 	m.Helper()
-	invite, other := rig.Background(m.T, m.command("invite", "--yes")), newMachine(m.T)
+	cmd := m.command("invite", "--yes")
+	cmd.Stderr = m.Output() // It alone can say why a newcomer got no answer.
+	invite, other := rig.Background(m.T, cmd), newMachine(m.T)
 	_, err := other.try(m.line(invite, "the pairing code"), "join", "--name", name)
 	must(m.T, err)
 	webdriver.Await(m.T, "invite to end", invite.Wait)

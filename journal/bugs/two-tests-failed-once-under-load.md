@@ -1,0 +1,12 @@
+# Two tests each failed once on an overloaded machine
+
+State: open
+
+**Found by** whole runs of the tests, with a load of 200 to 400 on 32 cores. Neither is traced, so neither has a test that is expected to fail.
+
+| Test | How it showed | Tried |
+|---|---|---|
+| `TestChoosingAmongHeldValues`, in its set-up | The second `join` of a vault got no answer for 30 s. The first had taken under 2 s. What `invite` said was not kept, and now is | 734 pairings of the real programs, two for each vault, on the same busy machine: none failed |
+| `TestAddressChanges` in `test/natlab` | Edits crossed in 130 ms after the move, but no direct link came within 30 s | 36 runs passed, as did 36 of 0.7.0. So did 18 with a second that had no address or no route, which was my first guess. Eight loops of 170 s had no failure |
+
+A guess for the second: a link is sought only while a large transfer needs it. If the first punch fails and the relay carries the file, nothing asks for another. The test would then be wrong, and not the product.
