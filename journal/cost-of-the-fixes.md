@@ -149,3 +149,14 @@ In turn, three runs each on 32 cores. The host took 567 s from the first `relay-
 | `relay-storm`: an edit, p99 in s | 2.05, 1.08, 1.35 | 1.78, 1.51, 1.24 |
 | The most | 4.45, 4.19, 3.19 | 7.01, 3.92, 5.20 |
 | Violations | none | none |
+
+## The fixes of 0.8.0
+
+In turn, three runs each on 32 quiet cores. The changes were not timed one by one, and no fleet was run.
+
+| | `9a759ccc` | `0eb50250` |
+|---|---|---|
+| `bench edit --count 300 --settle 30ms`, p50 in ms | 4.68, 4.66, 4.32 | 4.57, 4.63, 4.54 |
+| p99 | 6.77, 7.20, 7.04 | 7.17, 6.43, 6.73 |
+| Its bytes | 15,822, 15,823, 15,812 | 15,822, 15,821, 15,820 |
+| `bench join --count 3`, p50 in ms | 95, 103, 92 | 105, 104, 98 |

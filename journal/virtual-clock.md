@@ -91,3 +91,10 @@ The 152 tests that depend most on the network were also repeated for 14 minutes,
 
 CI now also runs `test/` and the concurrent packages with `-race`. It reported no race in any of them, with or without `-short`. Without `-short` the mailbox's tests took 299 s there, and with it 79, so CI uses `-short` outside `test/`.
 One run failed `TestUnknownDeviceIsNotSpared`, in `host/direct`: it sent an offer before the other endpoint had opened its socket. With that opening delayed it failed at once, and it now waits.
+
+## The detector crashed
+
+The next whole run with `-race` ended after 19 s with a segmentation fault inside the detector, under the runtime's `timer.unlockAndRun`. Go 1.26's source gives all the timers of a bubble one context in the detector,
+and a goroutine that reads an expired timer's channel runs that timer on its own thread. So two threads can use the one context at once. An open report of Go's, 78156, has the same symptoms.
+
+Each test of `test/` now runs under the detector in a process of its own, with one processor, and the other packages with `-cpu 1`. The detector goes by the order of events, so it needs no second thread, though fewer orders are tried.

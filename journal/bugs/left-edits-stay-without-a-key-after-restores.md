@@ -11,3 +11,16 @@ State: open
 **What to do.** After a restore, sync, and take no new keys. Keep the folder that has the doubt.
 
 **No test.**
+
+## A later sweep, at 0eb50250
+
+Fresh seeds on the real programs, with the same harnesses. They follow the product's next steps, and count a held edit as present.
+
+| Harness | Runs | Ended with a loss | Did not settle |
+|---|--:|--:|--:|
+| Left edits, where only one device is ever put back | 103 | 0 | 0 |
+| Left edits, where any may be | 69 | 5 | 1 of those |
+| One mishap at a time | 100 | 0 | 3, each with the doubt `unopened` |
+
+In four of the five (61111, 61112, 61216, 61230) the author and at least one device that had synced were both put back. In the fifth (61056) the harness names only the author, but the story shows the other device syncing twice and then being put back too.
+So all five may be the limit in which the restores erase every copy. That was not proved for any, since the harness does not record when a slot was emptied.
