@@ -1223,3 +1223,6 @@ Another model read these two changes again, and planted one fault: a choice betw
 |---|---|---|
 | `TestNoRebuildGivesASiteAnothersValue` draws `url2` and patterns, and asks for their pages | Stricter, and stands. Each earlier field is now drawn one time in six, not four | |
 | `TestARebuiltRecordKeepsTheShownSitesOwnLogin` draws them too, but leaves `url2` out of its comparison | As strict for the earlier fields, but **blind** to the new one: both tests passed with the fault | The shown site's own `url2` must still get its password. The fault now fails at the first script |
+
+**A planted bug was no longer caught.** With the visit to all of home's mailboxes taken out, `recovery-past-lying-servers` still passed: a device now reads its earlier keys' slots there even with no peer left.
+That scenario stays. The planted bug now belongs to a twin that recovers from a file, which has no such keys. It fails 5 seeds of 8 with the bug, and none of 60 without. This had no second reader.
