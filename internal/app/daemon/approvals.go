@@ -12,6 +12,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/ops"
+	"keystead.example/keystead/internal/bell"
 )
 
 const (
@@ -89,7 +90,7 @@ var (
 
 // approvals is the queue of requests that wait for the owner. Its zero value is empty.
 type approvals struct {
-	changed Bell
+	changed bell.Bell
 
 	mu      sync.Mutex
 	waiting []waitingApproval

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/bell"
 )
 
 // idleCheck bounds how long keys stay in memory after the machine wakes from a
@@ -26,7 +27,7 @@ type keyring struct {
 	vault    *keystead.Vault
 	log      *slog.Logger
 	resident bool
-	turned   Bell // rings when the vault is opened or closed to all
+	turned   bell.Bell // rings when the vault is opened or closed to all
 
 	// change is held from unlocking the vault until the reason is recorded, and
 	// while locking it. Hashing a passphrase is slow, so mu is not.

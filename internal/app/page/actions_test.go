@@ -228,8 +228,8 @@ func TestANewTabSeesADaemonThatACommandHasStarted(t *testing.T) {
 	ended := make(chan error, 1)
 	go func() { ended <- daemon.Run(r.ctx, r.Daemon, []byte(passphrase)) }()
 	t.Cleanup(func() { r.ok(<-ended) })
-	r.until("the server has found the daemon", func() bool { return r.news.latest().Phase == "open" })
-	var first event
+	r.until("the server has found the daemon", func() bool { return r.news.Latest().Phase == "open" })
+	var first Event
 	if r.do("events", 0, &first); first.Phase != "open" {
 		t.Errorf("the tab is told %q", first.Phase)
 	}
@@ -265,7 +265,7 @@ func TestAFileIsAttachedWholeOrNotAtAll(t *testing.T) {
 		}
 	}
 	r.fails("not-found", "attachment", ops.FileName{Path: "bank", Name: "half"})
-	c := call{Server: r.Server, ctx: r.ctx, client: r.guest()}
+	c := call{Server: r.server, ctx: r.ctx, client: guest{r.guest(), r.Local}}
 	cut := io.MultiReader(strings.NewReader(`{"input":{"version":"`+r.record("bank").Version+`","name":"half"}}`+"\nthe first half"), iotest.ErrReader(io.ErrUnexpectedEOF))
 	if _, err := c.run("attach", cut); !errors.Is(err, io.ErrUnexpectedEOF) || len(r.record("bank").Attachments) != 1 {
 		t.Errorf("half a file gave %v, and left %v", err, r.record("bank").Attachments)
@@ -356,7 +356,7 @@ func BenchmarkSearch(b *testing.B) {
 func TestACopiedCodeIsClearedFromTheClipboard(t *testing.T) {
 	r := newRig(t, keystead.Entry{Path: "bank", Fields: set{"totp": "JBSWY3DPEHPK3PXP"}})
 	cleared := make(chan string, 2)
-	r.ClearClipboard = func(text string) time.Duration { cleared <- text; return time.Minute }
+	r.server.ClearClipboard = func(text string) time.Duration { cleared <- text; return time.Minute }
 	var copied struct{ Code string }
 	r.do("code", object{"path": "bank"}, nil)
 	r.do("copy-code", object{"path": "bank"}, &copied)

@@ -8,11 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"sync"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/app/daemon"
 	"keystead.example/keystead/internal/app/ops"
 )
 
@@ -22,41 +20,46 @@ import (
 // maxInput bounds that first line. It has room for dozens of the longest values.
 const maxInput = 16 << 20
 
+// ErrUnanswered has the tab treat a host that stopped in a call as it does a lost connection: the work may have been done.
+var ErrUnanswered = errors.New("the call was cut off, and may have been done")
+
+// Carrier takes an answer to the tab.
+type Carrier interface {
+	// Line sends a line at once, unless it is the last.
+	Line(line []byte, last bool) error
+	// File sends the next part of a file, which may be empty.
+	File(part []byte) error
+}
+
 // call is one request of the page's.
 type call struct {
 	*Server
 	ctx    context.Context // ends when the tab gives up
-	client *daemon.Client
+	client Host
 	file   io.Reader
-	w      http.ResponseWriter
+	out    Carrier
 	// sentFile says that the answer has begun as a file.
 	sentFile bool
 }
 
-func (s *Server) act(w http.ResponseWriter, r *http.Request) {
-	c := &call{Server: s, ctx: r.Context(), client: daemon.NewGuest(s.Daemon), w: w}
-	defer func() { _ = c.client.Release() }() // A guest has nothing to lose.
-	defer func() {
-		if r.PathValue("action") != "events" && s.news.latest().Phase != "open" { // It may have outlasted the lock, or held a mistyped passphrase.
-			s.news.forget()
-		}
-	}()
-	w.Header().Set("Content-Type", "application/x-ndjson")
-	result, err := c.run(r.PathValue("action"), r.Body)
+// Answer runs one request. It reports false for a file that has failed part of the way, which the tab must not save.
+func (s *Server) Answer(ctx context.Context, host Host, action string, request io.Reader, out Carrier) (whole bool) {
+	c := &call{Server: s, ctx: ctx, client: host, out: out}
+	result, err := c.run(action, request)
 	switch {
-	case c.sentFile && err != nil:
-		panic(http.ErrAbortHandler) // breaks the connection, so that a part is not saved as the whole
+	case c.sentFile:
+		return err == nil
 	case err != nil:
-		_, _ = io.Copy(io.Discard, io.LimitReader(r.Body, maxImport)) // A browser reads no answer until it has sent the whole file.
+		_, _ = io.Copy(io.Discard, io.LimitReader(request, maxImport)) // A browser reads no answer until it has sent the whole file.
 		_ = c.send("error", map[string]string{"code": codeOf(err), "message": err.Error()})
-	case !c.sentFile:
+	default:
 		_ = c.send("result", json.RawMessage(result))
 	}
+	return true
 }
 
-// codeOf has the tab treat a daemon that stopped in a call as it does this server: the work may have been done.
 func codeOf(err error) string {
-	if errors.Is(err, daemon.ErrInterrupted) {
+	if errors.Is(err, ErrUnanswered) {
 		return "unanswered"
 	}
 	return keystead.ErrorCode(err)
@@ -70,7 +73,7 @@ func (c *call) run(name string, body io.Reader) (string, error) {
 	c.file = file
 	list := plain
 	if guarded.has(name) {
-		if _, err := daemon.CheckPassphrase.Call(c.ctx, c.client, []byte(in.Passphrase)); err != nil {
+		if err := c.client.CheckPassphrase(c.ctx, []byte(in.Passphrase)); err != nil {
 			return "", err
 		}
 		list = guarded
@@ -99,24 +102,21 @@ func readRequest(body io.Reader) (in request, file io.Reader, err error) {
 }
 
 func (c *call) send(key string, value any) error {
-	return json.NewEncoder(c.w).Encode(map[string]any{key: value})
+	line, err := json.Marshal(map[string]any{key: value})
+	if err != nil {
+		return err
+	}
+	return c.out.Line(line, key != "step")
 }
 
 // step tells the tab something before the call has ended.
-func (c *call) step(value any) error {
-	if err := c.send("step", value); err != nil {
-		return err
-	}
-	return http.NewResponseController(c.w).Flush()
-}
+func (c *call) step(value any) error { return c.send("step", value) }
 
 // sendFile answers with what write writes.
 func (c *call) sendFile(write func(io.Writer) (ops.None, error)) (ops.None, error) {
 	out := writerFunc(func(p []byte) error {
-		c.w.Header().Set("Content-Type", "application/octet-stream")
 		c.sentFile = true
-		_, err := c.w.Write(p)
-		return err
+		return c.out.File(p)
 	})
 	if _, err := write(out); err != nil {
 		return ops.None{}, err

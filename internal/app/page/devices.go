@@ -7,8 +7,6 @@ import (
 	qrcode "github.com/skip2/go-qrcode"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/app/browser"
-	"keystead.example/keystead/internal/app/daemon"
 	"keystead.example/keystead/internal/app/ops"
 )
 
@@ -17,16 +15,8 @@ type overview struct {
 	keystead.Status
 	Moved *keystead.Move `json:"moved"`
 	// Changes are the pairings, removals and new server lists that this device has heard of.
-	Changes  []keystead.Finding `json:"changes"`
-	Requests []daemon.Approval  `json:"requests"`
-	Browsers []approvedBrowser  `json:"browsers"`
-	// BrowsersFault says why those cannot be listed. That must not hide an alarm.
-	BrowsersFault string `json:"browsers_fault"`
-}
-
-type approvedBrowser struct {
-	browser.Approval
-	KeyHash []byte `json:"key_hash,omitempty"` // hides the approval's
+	Changes []keystead.Finding `json:"changes"`
+	askers
 }
 
 func (c *call) overview(none ops.None) (o overview, err error) {
@@ -40,36 +30,13 @@ func (c *call) overview(none ops.None) (o overview, err error) {
 		return o, err
 	}
 	o.Changes = slices.DeleteFunc(o.Changes, func(f keystead.Finding) bool { return f.Kind != keystead.FindingMembership })
-	approved, err := browser.Approved{Dir: c.Daemon.Options.Dir}.List(o.Vault)
-	if err != nil {
-		o.BrowsersFault = err.Error()
-	}
-	for _, b := range approved {
-		o.Browsers = append(o.Browsers, approvedBrowser{Approval: b})
-	}
-	o.Requests, err = daemon.Approvals.Call(c.ctx, c.client, none)
+	o.askers, err = c.askers(o.Vault)
 	return o, err
 }
 
-// decision names a request, and the record that is to serve it if it has options.
-type decision struct {
-	ID   string `json:"id"`
-	Path string `json:"path"`
-}
-
-func decide(allow bool) func(*call, decision) (ops.None, error) {
-	return func(c *call, in decision) (ops.None, error) {
-		return daemon.Decide.Call(c.ctx, c.client, daemon.Decision{ID: in.ID, Allow: allow, Path: in.Path})
-	}
-}
-
-func (c *call) revokeBrowser(name string) (ops.None, error) {
-	return ops.None{}, browser.Approved{Dir: c.Daemon.Options.Dir}.Revoke(name)
-}
-
 // invite shows a code, asks about the device that uses it, and returns once that holds the vault.
-func (c *call) invite(none ops.None) (keystead.Newcomer, error) {
-	return daemon.Invite.Stream(c.ctx, c.client, none, ops.Streams{
+func (c *call) invite(ops.None) (keystead.Newcomer, error) {
+	return c.client.Invite(c.ctx, ops.Streams{
 		Out: writerFunc(func(code []byte) error {
 			qr, err := qrcode.New(string(code), qrcode.Low)
 			if err != nil {

@@ -1,18 +1,16 @@
+//go:build !js
+
 package page
 
 import (
 	"crypto/rand"
 	"crypto/subtle"
-	"embed"
 	"encoding/json"
 	"net/http"
 	"path"
 	"sync/atomic"
 	"time"
 )
-
-//go:embed web
-var web embed.FS
 
 // contentTypes are not left to the system's table, which on Windows may call a script plain text.
 var contentTypes = map[string]string{
@@ -94,7 +92,7 @@ func bears(r *http.Request, secret string) bool {
 func refuse(w http.ResponseWriter, status int) { http.Error(w, http.StatusText(status), status) }
 
 func serveFile(w http.ResponseWriter, r *http.Request, name string) {
-	data, err := web.ReadFile("web/" + name)
+	data, err := Files.ReadFile("web/" + name)
 	if err != nil {
 		http.NotFound(w, r)
 		return

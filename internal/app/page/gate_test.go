@@ -95,7 +95,7 @@ func TestEveryAnswerHasThePolicyAndNoCookie(t *testing.T) {
 		r.send(http.MethodGet, "/", nil, nil), r.send(http.MethodGet, "/missing", nil, nil), r.post("overview", object{}, "", ""),
 		r.send(http.MethodPost, "/session", nil, set{"Authorization": "Bearer " + r.gate.code}),
 	}
-	files, err := web.ReadDir("web")
+	files, err := Files.ReadDir("web")
 	r.ok(err)
 	for _, file := range files {
 		answers = append(answers, r.send(http.MethodGet, "/"+file.Name(), nil, nil))
@@ -116,12 +116,12 @@ func TestEveryAnswerHasThePolicyAndNoCookie(t *testing.T) {
 // Not every browser enforces Trusted Types.
 func TestNoScriptParsesHTMLOrStoresAnythingForGood(t *testing.T) {
 	forbidden := regexp.MustCompile(`(inner|outer|Adjacent|set|parse)HTML|document\.(write|cookie)|DOMParser|ContextualFragment|srcdoc|localStorage|indexedDB`)
-	scripts, _ := fs.Glob(web, "web/*.js")
+	scripts, _ := fs.Glob(Files, "web/*.js")
 	if len(scripts) == 0 {
 		t.Fatal("there are no scripts")
 	}
 	for _, name := range scripts {
-		if text, err := web.ReadFile(name); err != nil || forbidden.Match(text) {
+		if text, err := Files.ReadFile(name); err != nil || forbidden.Match(text) {
 			t.Errorf("%s uses %q (%v)", name, forbidden.Find(text), err)
 		}
 	}

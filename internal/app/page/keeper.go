@@ -1,3 +1,5 @@
+//go:build !js
+
 package page
 
 import (
@@ -9,7 +11,6 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/daemon"
-	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/host/sleep"
 )
 
@@ -46,53 +47,36 @@ func (k *keeper) start() {
 }
 
 // absence says why no daemon answers. A try at one has failed with err.
-func (k *keeper) absence(err error) event {
+func (k *keeper) absence(err error) Event {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	switch {
 	case k.running:
-		return event{Phase: "starting"}
+		return Event{Phase: "starting"}
 	case errors.Is(k.failure, keystead.ErrNoVault):
-		return event{Phase: "new"}
+		return Event{Phase: "new"}
 	}
-	return event{Phase: "stopped", Problem: cmp.Or(k.failure, err).Error()}
+	return Event{Phase: "stopped", Problem: cmp.Or(k.failure, err).Error()}
 }
 
 func pause(ctx context.Context) { _ = sleep.For(ctx, knockPause) }
 
-// start returns once a daemon runs.
-func (c *call) start(ops.None) (ops.None, error) {
-	for c.keeper.start(); c.ctx.Err() == nil; pause(c.ctx) {
-		now := c.keeper.absence(daemon.ErrNoDaemon)
-		if daemon.Runs(c.ctx, c.Daemon) || now.Phase == "new" {
-			break
-		} else if now.Phase == "stopped" {
-			return ops.None{}, errors.New(now.Problem)
-		}
+// follow runs until the keeper's context ends.
+func (k *keeper) follow(n *News) {
+	client := daemon.NewGuest(k.cfg)
+	for ; k.ctx.Err() == nil; pause(k.ctx) {
+		err := daemon.Watch(k.ctx, client, func(e daemon.Event) {
+			if e.Locked {
+				n.Publish(Event{Phase: "locked"})
+			} else {
+				n.Publish(Event{Phase: "open"})
+			}
+		})
+		err = errors.Join(err, client.Release())
+		n.revise(func(last Event) (Event, bool) {
+			now := k.absence(err)
+			now.Serial = last.Serial
+			return now, now != last && k.ctx.Err() == nil
+		})
 	}
-	return ops.None{}, c.ctx.Err()
-}
-
-func (c *call) unlock(passphrase string) (ops.None, error) {
-	_, err := daemon.Unlock.Call(c.ctx, c.client, daemon.Unlocking{Passphrase: []byte(passphrase)})
-	return ops.None{}, err
-}
-
-// lock waits for a daemon that is suspended, also if the tab closes meanwhile: the owner has left, and counts on it.
-func (c *call) lock(in ops.None) (ops.None, error) {
-	for {
-		_, err := daemon.Lock.Call(c.keeper.ctx, c.client, in)
-		switch {
-		case errors.Is(err, daemon.ErrNoDaemon), errors.Is(err, daemon.ErrInterrupted): // its keys went with it
-			return in, nil
-		case !errors.Is(err, daemon.ErrSilent):
-			return in, err
-		}
-	}
-}
-
-// touch puts off auto-lock, as any read would. The page calls it while the owner types or clicks.
-func (c *call) touch(ops.None) (ops.None, error) {
-	_, err := ops.ConflictsAt.Call(c.ctx, c.client, "")
-	return ops.None{}, err
 }

@@ -1,7 +1,8 @@
-// Package page serves the local page: the vault in a browser's tab, for its owner alone.
+// Package page is the vault in a browser's tab, for its owner alone.
 //
-// It is a client of the daemon. gate.go decides who may ask, actions.go lists what may be asked,
-// and web/ is the page itself, which is served as it is written.
+// web/ is the page itself, which is served as it is written. actions.go lists what it may ask, and a [Server] answers
+// that through a [Host]. On a computer the host is the daemon: local.go serves the page, and gate.go decides who may ask.
+// In a browser that is a device itself, the host is package webdevice, and the files for a computer are left out.
 //
 // In this folder, `tsc` checks the types of web/ and `biome check` its style; .ci/run installs both.
 // The tests in browsers need Debian's firefox-esr, chromium, chromium-driver and zbar-tools.
@@ -11,79 +12,75 @@ package page
 import (
 	"context"
 	"crypto/rand"
-	"errors"
-	"net"
-	"net/http"
+	"embed"
 	"sync"
 	"time"
 
-	"keystead.example/keystead/internal/app/daemon"
-	"keystead.example/keystead/internal/app/page/origin"
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/ops"
 )
 
-// stallLimit is how long a request may take over its headers, or over ending once the server stops.
-const stallLimit = 10 * time.Second
+// Files has the page, in the folder web.
+//
+//go:embed web
+var Files embed.FS
 
-// Config says which vault the page shows, and what it needs of the machine.
-type Config struct {
-	// Daemon names the vault. If no daemon runs for it, the page runs this one.
-	Daemon daemon.Config
-	// SetUp runs the work by which the page makes the folder a device. That calls save just before it replaces one.
-	SetUp func(work func(save func() error) error) error
+// Server answers the page's calls, however they travel.
+type Server struct {
 	// ClearClipboard is told of a secret that is about to be copied. It says when it will clear that: never, if zero.
 	ClearClipboard func(secret string) time.Duration
-}
 
-// Server serves the page to the one tab that first opens its address.
-type Server struct {
-	Config
-	listener  net.Listener
-	gate      *gate
-	keeper    *keeper
-	news      news
 	questions questions
 	markKey   string
 	// shortBackups says what each backup lacks, under its tab's name for it, until the tab asks.
 	shortBackups sync.Map
 }
 
-// Listen opens a port on loopback. Serve closes it.
-func Listen(ctx context.Context, cfg Config) (*Server, error) {
-	listener, err := origin.Listen(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return &Server{Config: cfg, listener: listener, gate: newGate(listener.Addr().String()), markKey: rand.Text()}, nil
+// NewServer returns a Server with this ClearClipboard.
+func NewServer(clearClipboard func(secret string) time.Duration) *Server {
+	return &Server{ClearClipboard: clearClipboard, markKey: rand.Text()}
 }
 
-// Address opens the page, once. Until then it is a secret, which no command line may hold.
-func (s *Server) Address() string { return "http://" + s.gate.host + "/#" + s.gate.code }
+// Host keeps the vault open, and locks it when it goes unused.
+type Host interface {
+	ops.Caller
+	// Events answers once there is news since the serial that the tab has seen, or else at the heartbeat.
+	Events(ctx context.Context, seen int) (Event, error)
+	// Start returns once the vault is open, or there is none.
+	Start(ctx context.Context) error
+	Unlock(ctx context.Context, passphrase []byte) error
+	// CheckPassphrase fails unless the vault is unlocked and this is its passphrase.
+	CheckPassphrase(ctx context.Context, passphrase []byte) error
+	Lock() error
+	// Invite writes a code to the stream, confirms the newcomer that uses it, and returns once that holds the vault.
+	Invite(ctx context.Context, s ops.Streams) (keystead.Newcomer, error)
+	// Become runs work that makes a new device, and then keeps that open and unlocked. It does so after keystead.ErrJoining too.
+	Become(ctx context.Context, work Becoming) error
+}
 
-// Serve returns when ctx has ended, and any daemon of its own has closed the vault.
-func (s *Server) Serve(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
-	s.keeper = &keeper{ctx: ctx, cfg: s.Daemon}
-	defer s.keeper.runs.Wait()
-	defer cancel()
-	s.keeper.start()
-	s.news.publish(event{Phase: "starting"})
-	s.keeper.runs.Go(func() { s.news.follow(s.keeper) })
+// Becoming is work that makes the host's folder a new device.
+type Becoming struct {
+	// Fresh work is for a folder with no vault, so none is closed for it.
+	Fresh      bool
+	Passphrase string
+	// Stop ends a wait for the folder.
+	Stop context.Context
+	// Run calls admitted just before it replaces a device, and waiting once it holds the folder and waits for another device.
+	Run func(o keystead.Options, admitted func() error, waiting func()) (*keystead.Vault, error)
+}
 
-	server := &http.Server{
-		Handler:           s.gate.before(http.HandlerFunc(s.act)),
-		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ReadHeaderTimeout: stallLimit,
-	}
-	server.SetKeepAlivesEnabled(false) // An idle connection's buffers would keep its last secret.
-	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(s.listener) }()
-	select {
-	case err := <-failed:
-		return errors.Join(err, server.Close())
-	case <-ctx.Done():
-	}
-	ending, stop := context.WithTimeout(context.WithoutCancel(ctx), stallLimit)
-	defer stop()
-	_ = server.Shutdown(ending) // What has not ended by now is cut off.
-	return server.Close()
+func (c *call) events(seen int) (Event, error) { return c.client.Events(c.ctx, seen) }
+
+func (c *call) start(none ops.None) (ops.None, error) { return none, c.client.Start(c.ctx) }
+
+func (c *call) unlock(passphrase string) (ops.None, error) {
+	return ops.None{}, c.client.Unlock(c.ctx, []byte(passphrase))
+}
+
+func (c *call) lock(none ops.None) (ops.None, error) { return none, c.client.Lock() }
+
+// touch puts off auto-lock, as any read would. The page calls it while the owner types or clicks.
+func (c *call) touch(ops.None) (ops.None, error) {
+	_, err := ops.ConflictsAt.Call(c.ctx, c.client, "")
+	return ops.None{}, err
 }

@@ -28,7 +28,7 @@ type (
 // rig is a page's server on a real vault, and a client that stands for its tab.
 type rig struct {
 	testing.TB
-	*Server
+	*Local
 	ctx context.Context
 }
 
@@ -53,7 +53,7 @@ func newFolder(t testing.TB) *rig {
 	r := &rig{TB: t, ctx: labhook.With(t.Context(), &labhook.Hooks{CheapKDF: true})}
 	options := keystead.Options{Dir: filepath.Join(t.TempDir(), "vault"), StateDir: t.TempDir(), Network: keystead.Network{NoDiscovery: true, NoPunching: true}}
 	var err error
-	r.Server, err = Listen(r.ctx, Config{daemon.Config{Options: options}, func(work func(func() error) error) error { return work(func() error { return nil }) }, func(string) time.Duration { return 0 }})
+	r.Local, err = Listen(r.ctx, Config{daemon.Config{Options: options}, func(work func(func() error) error) error { return work(func() error { return nil }) }, func(string) time.Duration { return 0 }})
 	r.ok(err)
 	served := make(chan error, 1)
 	go func() { served <- r.Serve(r.ctx) }()
@@ -147,7 +147,7 @@ func (r *rig) fails(code, action string, input any) {
 
 func (r *rig) awaitPhase(phase string) {
 	r.Helper()
-	var now event
+	var now Event
 	r.until(phase, func() bool { r.do("events", now.Serial, &now); return now.Phase == phase })
 }
 

@@ -5,22 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/app/daemon"
 	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/sync/pairing"
 	"keystead.example/keystead/kit"
 )
 
-const (
-	// maxServerList is far more than a list of servers takes.
-	maxServerList = 4 << 20
-	// returnLimit is how long a daemon that has stepped aside gets to come back, before the page starts its own.
-	returnLimit = 10 * time.Second
-)
+// maxServerList is far more than a list of servers takes.
+const maxServerList = 4 << 20
 
 // newDevice describes the device to set up. The request's file is its server list, or empty.
 type newDevice struct {
@@ -53,24 +47,19 @@ func (c *call) create(in newDevice) (ops.None, error) {
 	if err != nil {
 		return ops.None{}, err
 	}
-	if daemon.Runs(c.ctx, c.Daemon) {
-		return ops.None{}, fmt.Errorf("a vault %w here; reload this page", keystead.ErrExists)
-	}
 	setup.ShowPaperKey = func(key string) error {
 		if !c.ask("paper_key", key) {
 			return errors.New("the paper key was not written down")
 		}
 		return nil
 	}
-	var vault *keystead.Vault
-	err = c.SetUp(func(func() error) (err error) {
-		vault, _, err = keystead.Create(c.ctx, c.Daemon.Options, setup)
-		return err
-	})
-	if err != nil {
-		return ops.None{}, fmt.Errorf("no vault was made, so any paper key that was shown is void: %w", err)
-	}
-	return ops.None{}, errors.Join(vault.Close(), c.open(in.Passphrase))
+	return ops.None{}, c.client.Become(c.ctx, Becoming{true, in.Passphrase, c.ctx, func(o keystead.Options, _ func() error, _ func()) (*keystead.Vault, error) {
+		vault, _, err := keystead.Create(c.ctx, o, setup)
+		if err != nil {
+			return nil, fmt.Errorf("no vault was made, so any paper key that was shown is void: %w", err)
+		}
+		return vault, nil
+	}})
 }
 
 // joined is the end of a pairing that has made this folder a device.
@@ -93,35 +82,14 @@ func (c *call) join(in newDevice) (out joined, err error) {
 	question := c.questions.put(func(bool) { stop() })
 	defer c.questions.Delete(question)
 	_ = c.step(map[string]any{"question": question}) // If the tab has gone, ctx ends.
-	hadDaemon := daemon.Runs(c.ctx, c.Daemon)
-	pair := func(waiting func()) error {
-		vault, err := keystead.Join(ctx, c.Daemon.Options, setup, code, func(p keystead.JoinProgress) {
+	err = c.client.Become(c.ctx, Becoming{false, in.Passphrase, ctx, func(o keystead.Options, admitted func() error, waiting func()) (*keystead.Vault, error) {
+		setup.Admitted = admitted
+		vault, err := keystead.Join(ctx, o, setup, code, func(p keystead.JoinProgress) {
 			waiting()
 			_ = c.step(map[string]any{"check": p.Check, "missing": p.Missing})
 		})
-		if err != nil {
-			return err
-		}
-		return vault.Close()
-	}
-	err = c.SetUp(func(save func() error) error {
-		setup.Admitted = save
-		return daemon.Alone(ctx, c.Daemon, pair)
-	})
-	if out.Incomplete = errors.Is(err, keystead.ErrJoining); err != nil && !out.Incomplete { // After that one the daemon goes on.
-		return out, err
-	}
-	for end := time.Now().Add(returnLimit); hadDaemon && time.Now().Before(end) && c.ctx.Err() == nil && !daemon.Runs(c.ctx, c.Daemon); {
-		pause(c.ctx)
-	}
-	return out, c.open(in.Passphrase)
-}
-
-// open has a daemon serve a new device, unlocked.
-func (c *call) open(passphrase string) error {
-	_, err := c.start(ops.None{})
-	if err == nil {
-		_, err = c.unlock(passphrase)
-	}
-	return err
+		out.Incomplete = errors.Is(err, keystead.ErrJoining)
+		return vault, err
+	}})
+	return out, err
 }

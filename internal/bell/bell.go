@@ -1,4 +1,5 @@
-package daemon
+// Package bell wakes goroutines that wait for a change.
+package bell
 
 import "sync"
 
