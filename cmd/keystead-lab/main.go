@@ -17,6 +17,7 @@ import (
 	"keystead.example/keystead/lab/child"
 	"keystead.example/keystead/lab/demo"
 	"keystead.example/keystead/lab/fleet"
+	"keystead.example/keystead/lab/link"
 	"keystead.example/keystead/lab/mailload"
 	"keystead.example/keystead/lab/promises"
 	"keystead.example/keystead/lab/relayload"
@@ -48,6 +49,6 @@ func command() *cobra.Command {
 		Use: "demo", Short: "Show five devices keeping one vault identical through faults", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return demo.Run(cmd.Context(), cmd.OutOrStdout()) },
 	}, runCommand(), randomCommand(), shareCommand(), mergeCommand(), traceCommand(),
-		sim.Command(), bench.Command(), relayload.Command(), mailload.Command(), shareload.Command(), promises.Command(), release.Command())
+		sim.Command(), bench.Command(), link.Command(), relayload.Command(), mailload.Command(), shareload.Command(), promises.Command(), release.Command())
 	return root
 }

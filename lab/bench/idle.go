@@ -5,19 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"os"
 	"os/exec"
 	"strings"
+
+	"keystead.example/keystead/lab/uplink"
 )
 
 var errNotIsolated = errors.New("this needs a network namespace with only loopback\n" +
 	"hint: unshare -rn sh -c 'ip link set lo mtu 1500 up && keystead-lab bench ...'")
-
-func isolated() bool {
-	all, err := net.Interfaces()
-	return err == nil && len(all) == 1 && all[0].Flags&net.FlagLoopback != 0
-}
 
 // numberAfter reads the number that follows a label in a file under /proc.
 func (r *rig) numberAfter(file, label string) (n int64) {
@@ -32,7 +28,7 @@ func (r *rig) numberAfter(file, label string) (n int64) {
 
 // ipBytes counts all that has crossed loopback, if nothing else can have.
 func (r *rig) ipBytes() int64 {
-	if !isolated() {
+	if !uplink.Isolated() {
 		return 0
 	}
 	return r.numberAfter("/proc/net/dev", "lo:")
@@ -40,7 +36,7 @@ func (r *rig) ipBytes() int64 {
 
 // measureIdle runs the real program, whose own size is part of the result.
 func measureIdle(ctx context.Context, s settings, out io.Writer) error {
-	if !isolated() {
+	if !uplink.Isolated() {
 		return errNotIsolated
 	}
 	return s.with(ctx, func(r *rig) {

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"time"
+
+	"keystead.example/keystead/lab/uplink"
 )
 
 // away is the device that leaves and returns.
@@ -102,7 +104,7 @@ func measureWake(ctx context.Context, s settings, out io.Writer) error {
 			return
 		}
 		fmt.Fprintf(out, "a wake with nothing new, the device's own bytes with servers at the socket: %v\n", socket)
-		if isolated() {
+		if uplink.Isolated() {
 			fmt.Fprintf(out, "a wake with nothing new, IP bytes of all devices and servers: %v\n", ip)
 		}
 	})

@@ -15,6 +15,7 @@ import (
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/lab/child"
 	"keystead.example/keystead/lab/host"
+	"keystead.example/keystead/lab/uplink"
 	"keystead.example/keystead/lab/workload"
 )
 
@@ -41,7 +42,7 @@ type server struct {
 
 // with runs f on a fresh rig, and removes the rig.
 func (s settings) with(ctx context.Context, f func(*rig)) error {
-	if s.direct && !isolated() {
+	if s.direct && !uplink.Isolated() {
 		return errNotIsolated
 	}
 	dir, err := os.MkdirTemp(s.data, "keystead-bench")

@@ -10,6 +10,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/lab/host"
+	"keystead.example/keystead/lab/uplink"
 	"keystead.example/keystead/lab/workload"
 )
 
@@ -63,7 +64,7 @@ func measureYear(ctx context.Context, s settings, out io.Writer) error {
 			}
 			if day == 1 || day == 30 || day == 180 || day == s.count || day == s.count+3 || day == s.count+s.after {
 				fmt.Fprintf(out, "day %d: %s", day, r.weigh(weighed, has))
-				if isolated() {
+				if uplink.Isolated() {
 					fmt.Fprintf(out, ", IP bytes of all %d kB a day", (r.ipBytes()-before)/int64(day-since)/1000)
 				}
 				fmt.Fprintln(out)

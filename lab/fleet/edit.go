@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/lab/person"
 	"keystead.example/keystead/lab/record"
 	"keystead.example/keystead/lab/workload"
 )
@@ -38,6 +39,26 @@ func randomBytes(source *rand.ChaCha8, n int) []byte {
 // randomText pads prefix to n bytes.
 func randomText(source *rand.ChaCha8, prefix string, n int) string {
 	return prefix + base64.RawStdEncoding.EncodeToString(randomBytes(source, max(0, n-len(prefix))*3/4))
+}
+
+// fields draws a record whose values all begin with prefix. An update is one field, so that concurrent edits both merge and conflict.
+func (w *worker) fields(source *rand.ChaCha8, prefix string, size int, update bool) map[string]string {
+	if !w.Realistic {
+		fields := randomFields(source, prefix, size)
+		if update {
+			delete(fields, []string{"password", "notes"}[source.Uint64()%2])
+		}
+		return fields
+	}
+	fields := person.New(source.Uint64()).Login().Set
+	if update {
+		field := []string{"password", "password", "password", "username"}[source.Uint64()%4]
+		fields = map[string]string{field: fields[field]}
+	}
+	for field, value := range fields {
+		fields[field] = prefix + value
+	}
+	return fields
 }
 
 func randomFields(source *rand.ChaCha8, prefix string, size int) map[string]string {
@@ -127,10 +148,7 @@ func (d *device) compose(i int) saver {
 			return s.Attach(path, name, bytes.NewReader(data))
 		}
 	}
-	fields := randomFields(source, name, e.Bytes)
-	if e.Kind == workload.Update { // one field, so that concurrent edits both merge and conflict
-		delete(fields, []string{"password", "notes"}[source.Uint64()%2])
-	}
+	fields := d.fields(source, name, e.Bytes, e.Kind == workload.Update)
 	return func(s *session, path string, event *record.Edit) (keystead.Edit, error) {
 		for field, value := range fields {
 			event.Writes = append(event.Writes, record.Write{Field: record.Digest(field), Value: record.Digest(value)})

@@ -148,7 +148,7 @@ func (w *worker) entries(vault int) iter.Seq[keystead.Entry] {
 	return func(yield func(keystead.Entry) bool) {
 		source := rand.NewChaCha8(w.Secret("entries", vault))
 		for i, c := range w.Contents(vault) {
-			entry := keystead.Entry{Path: recordPath(i), Fields: randomFields(source, "", c.Bytes)}
+			entry := keystead.Entry{Path: recordPath(i), Fields: w.fields(source, "", c.Bytes, false)}
 			if c.Attached {
 				entry.Files = []keystead.File{{Name: "scan", Data: randomBytes(source, c.Attachment)}}
 			}

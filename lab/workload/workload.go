@@ -36,6 +36,9 @@ type Workload struct {
 	Events          []Event         `json:"events,omitempty"`
 	Storm           *Storm          `json:"storm,omitempty"`
 	Light           Light           `json:"light,omitzero"`
+	// Realistic draws records like a real owner's, in place of RecordBytes of random text, so that what compression gains shows.
+	// It is off so that a workload's figures stay comparable. Turn it on to count bytes. See journal/the-link-benchmark.md.
+	Realistic bool `json:"realistic,omitempty"`
 	// NoUDP is the share of devices, of either kind, whose network drops datagrams to servers.
 	NoUDP float64 `json:"no_udp,omitempty"`
 	// Share says what part of a larger event this is, with the same load for each server. Light devices then have all their paths, however few the servers.
