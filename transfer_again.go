@@ -30,8 +30,11 @@ func (done *Imported) describeMatched(review transfer.Review, in []transfer.Entr
 			done.Conflicted = append(done.Conflicted, m.Path)
 			warn("%q is in the vault already and keeps its own %s; the file's is beside that, as a conflict to resolve", m.Path, quotedList(m.Rivals))
 		}
+		if m.AfterPurge {
+			warn("%q had its history purged, so the file may have brought back a purged value; if so, keep your own and purge the history again", m.Path)
+		}
 		if m.LeftOut != nil {
-			warn("%q keeps its own %s; the file has another, which is left out since it may be one that was purged here", m.Path, quotedList(m.LeftOut))
+			warn("%q keeps its own %s; the file's is left out, since it was purged here and the item has not changed since", m.Path, quotedList(m.LeftOut))
 		}
 		if m.Moved {
 			warn("%q stays where it is, though the file now has it as %q", m.Path, in[m.Index].Path)

@@ -104,6 +104,7 @@ const (
 // The first byte of a KeySource value.
 const (
 	SourceImported = 'i'
+	SourceSeen     = 's' // the item or its record was in the trash, so its values were not brought
 	SourceUndone   = 'u' // the record went to the trash with its import, so another import may bring the item again
 )
 

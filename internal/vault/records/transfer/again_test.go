@@ -115,26 +115,6 @@ func TestAnItemsOtherRecordIsListed(t *testing.T) {
 	recordstest.Equal(t, "imported by an earlier release", goneWith(old, item(20, "two", "fill rule", "never")), []string{"bank"})
 }
 
-func TestAPurgedPasswordStaysOutIfNoDateShowsItToBeNew(t *testing.T) {
-	old := item(10, "one")
-	old.Source = transfer.Source{}
-	for _, files := range [][2]transfer.Entry{{row("one"), row("one")}, {old, item(10, "one", "fill rule", "never")}} {
-		d := recordstest.NewDevice(t, 1)
-		d.Load(files[0])
-		d.Set("bank", "password", "ours")
-		d.PurgeHistory("bank")
-		review := recordstest.Must(transfer.ReviewImport(d.State, files[1:]))
-		recordstest.Equal(t, "named", review.Matched[0].LeftOut, []string{"password"})
-		d.Load(files[1])
-		wantPasswords(d, "ours")
-		if files[1].Source.ID == "" {
-			later := row("two")
-			later.Modified = d.Now + 1
-			wantOutcome(d, transfer.Conflicted, later)
-		}
-	}
-}
-
 func TestOursIsStillFilledInIfTheOtherSitesPasswordGoesBackToIt(t *testing.T) {
 	d := recordstest.NewDevice(t, 1)
 	d.Load(item(10, "one"))

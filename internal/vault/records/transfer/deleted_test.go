@@ -50,25 +50,6 @@ func TestAnExportSeenInTheTrashRevivesNothingAcrossAPurge(t *testing.T) {
 	})
 }
 
-func TestAnExportSeenInTheTrashIsNotLeftOutInSilence(t *testing.T) {
-	early := purgedHere(t, item(10, "one"))
-	early.Remove("bank")
-	wantOutcome(early, transfer.Trashed, item(20, "two"))
-	early.Restore("bank")
-	wantOutcome(early, transfer.Conflicted, item(20, "two"))
-
-	late := recordstest.NewDevice(t, 1)
-	late.Load(item(10, "one"))
-	late.Remove("bank")
-	wantOutcome(late, transfer.Trashed, item(20, "two"))
-	late.Restore("bank")
-	late.Set("bank", "password", "ours")
-	late.PurgeHistory("bank")
-	review := recordstest.Must(transfer.ReviewImport(late.State, []transfer.Entry{item(20, "two")}))
-	recordstest.Equal(t, "records named", len(review.Matched), 1)
-	recordstest.Equal(t, "left out", review.Matched[0].LeftOut, []string{"password"})
-}
-
 func TestAnExportSeenInTheTrashLeavesAnImportUndone(t *testing.T) {
 	d := recordstest.NewDevice(t, 1)
 	d.Undo(wantOutcome(d, transfer.Added, item(10, "one")))

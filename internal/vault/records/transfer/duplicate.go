@@ -119,8 +119,10 @@ type Matched struct {
 	Path  string // of its record, as that is shown now; or its own, if that was purged
 	// Updated and Rivals name the values that replace the record's, and those that go beside them.
 	Updated, Rivals []string
-	// LeftOut names the values that are not brought, since they may have been purged here.
+	// LeftOut names the values that were purged here, since the item has not changed since an import brought it.
 	LeftOut []string
+	// AfterPurge says that some of the rivals may be values that were purged here.
+	AfterPurge bool
 	// Files has the digests of the attachments among those.
 	Files [][sha256.Size]byte
 	// Moved says that the entry has a new path, which the record does not take.
@@ -185,7 +187,7 @@ func ReviewImport(s *records.State, entries []Entry) (review Review, err error) 
 }
 
 func matchedOf(index int, st *step, path string) Matched {
-	m := Matched{Index: index, Path: path, Moved: st.diff.moved, LeftOut: st.diff.leftOut}
+	m := Matched{Index: index, Path: path, Moved: st.diff.moved, LeftOut: st.diff.leftOut, AfterPurge: st.diff.afterPurge}
 	labels := func(cells []codec.Cell) (names []string) {
 		for _, c := range cells {
 			if names = append(names, strings.Clone(codec.Label(c.Key))); c.Key[0] == codec.TagFile {

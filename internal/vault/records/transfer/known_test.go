@@ -48,44 +48,6 @@ func TestKnownAFirstImportThatCrossesADeleteIsNotSilent(t *testing.T) {
 	}
 }
 
-// purgedHere returns a device that has imported an entry, replaced its password, and purged that.
-func purgedHere(t *testing.T, first transfer.Entry) *recordstest.Device {
-	d := recordstest.NewDevice(t, 1)
-	d.Load(first)
-	d.Set("bank", "password", "ours")
-	d.PurgeHistory("bank")
-	recordstest.Equal(t, "remembered after the purge", recordstest.Remembers(d.State, first.Fields["password"]), false)
-	return d
-}
-
-const purgedOrNew = "an-import-cannot-tell-a-purged-password-from-a-new-one"
-
-func TestKnownAChangeOfAnotherFieldLeavesAPurgedPasswordOut(t *testing.T) {
-	d := purgedHere(t, item(10, "one"))
-	d.Load(item(d.Now+1, "one", "notes", "new"))
-	recordstest.Equal(t, "shown", recordstest.Must(d.Get("bank")).Fields["password"], "ours")
-	knownbug.Shows(t, purgedOrNew, wrongIf(recordstest.Remembers(d.State, "one"), "the purged password is back"))
-}
-
-func TestKnownARowsNewPasswordIsKeptAfterAPurgeOfTheHistory(t *testing.T) {
-	d := purgedHere(t, row("one"))
-	d.Load(row("two"))
-	recordstest.Equal(t, "shown", recordstest.Must(d.Get("bank")).Fields["password"], "ours")
-	knownbug.Shows(t, purgedOrNew, wrongIf(!recordstest.Remembers(d.State, "two"), "the new password is not stored"))
-}
-
-func TestKnownAPurgedFieldStaysOutWithTheSameRow(t *testing.T) {
-	d, first := recordstest.NewDevice(t, 1), row("one")
-	first.Fields["pin"] = "1234"
-	d.Load(first)
-	d.Save(edit.Put(d.State, d.Now, d.Random, edit.Change{Path: "bank", Unset: []string{"pin"}}))
-	d.PurgeHistory("bank")
-	recordstest.Equal(t, "remembered after the purge", recordstest.Remembers(d.State, "1234"), false)
-	d.Load(first)
-	recordstest.Equal(t, "shown", recordstest.Must(d.Get("bank")).Fields["pin"], "")
-	knownbug.Shows(t, purgedOrNew, wrongIf(recordstest.Remembers(d.State, "1234"), "the purged field is back"))
-}
-
 func TestKnownAPurgeThatCrossesAnImportLeavesNoID(t *testing.T) {
 	for _, trashed := range []bool{false, true} {
 		a, b := recordstest.NewDevice(t, 1), recordstest.NewDevice(t, 2)

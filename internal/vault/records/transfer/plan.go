@@ -216,11 +216,14 @@ func (im *importer) gone() (paths []string) {
 func markFor(st *step, collection uint32) (mark, bool) {
 	m := mark{product: st.Source.Product, id: st.Source.ID, date: knownTime(st.Modified), collection: collection}
 	if r := cmp.Or(st.copyOf, st).record; r != nil {
+		m.onlySeen = r.Trashed() || st.Trashed
 		if had, ok := r.markOf(st.Source); ok {
 			m.collection = had.collection
-			// In the trash the date is kept too, or an older export would update the record once it is restored. But one whose
-			// history is purged takes no update, and would leave out this file's values as if they had been brought.
-			return m, m.date > had.date && (!r.Trashed() || !had.undone && !r.Heads(nil).HistoryPurged())
+			// In the trash the date is kept too, or an older export would update the record once it is restored.
+			if m.onlySeen {
+				return m, m.date > had.date && (!r.Trashed() || !had.undone)
+			}
+			return m, m.date > had.date || m.date == had.date && m.date > had.brought
 		}
 	}
 	return m, m.product != "" && st.outcome != Purged && (st.copyOf == nil || m.id != "")

@@ -31,19 +31,30 @@ type mark struct {
 	date        int64  // the item's, or 0
 	collection  uint32 // the same for the items of one file and of its later exports
 	undone      bool
+	// onlySeen says that the import brought no values, since the item or its record was in the trash.
+	onlySeen bool
+	brought  int64 // the latest date among the item's marks of which that is not so
 }
 
 func (m mark) cell() codec.Cell {
-	b := binary.BigEndian.AppendUint32([]byte{codec.SourceImported}, m.collection)
+	kind := byte(codec.SourceImported)
+	if m.onlySeen {
+		kind = codec.SourceSeen
+	}
+	b := binary.BigEndian.AppendUint32([]byte{kind}, m.collection)
 	b = codec.AppendList(codec.AppendList(binary.BigEndian.AppendUint64(b, uint64(m.date)), m.product, 1), m.id, 1)
 	return codec.Cell{Key: codec.KeySource, Value: string(b)}
 }
 
 func parseMark(value string) (m mark, ok bool) {
 	r := codec.Reader{Rest: []byte(value)}
-	m.undone = r.Byte() == codec.SourceUndone
+	kind := r.Byte()
+	m.undone, m.onlySeen = kind == codec.SourceUndone, kind == codec.SourceSeen
 	m.collection, m.date = binary.BigEndian.Uint32(r.Take(4)), int64(binary.BigEndian.Uint64(r.Take(8)))
 	m.product, m.id = string(r.List(1)), string(r.List(1))
+	if !m.onlySeen {
+		m.brought = m.date
+	}
 	return m, !r.Bad && m.product != ""
 }
 
@@ -58,11 +69,16 @@ func marksOf(h records.Heads) (marks []mark) {
 		m.undone = m.undone && slices.ContainsFunc(h.Of(codec.KeyState), func(state records.Write) bool {
 			return state.Of.Source().Edit == w.Of.Source().Edit && state.Of.Header().Time == w.Of.Header().Time
 		})
-		if i := slices.IndexFunc(marks, func(o mark) bool { return o.product == m.product && o.id == m.id }); i < 0 {
+		i := slices.IndexFunc(marks, func(o mark) bool { return o.product == m.product && o.id == m.id })
+		if i < 0 {
 			marks = append(marks, m)
-		} else if marks[i].date == 0 || m.date > marks[i].date {
+			continue
+		}
+		brought := max(m.brought, marks[i].brought)
+		if marks[i].date == 0 || m.date > marks[i].date {
 			marks[i] = m
 		}
+		marks[i].brought = brought
 	}
 	return marks
 }

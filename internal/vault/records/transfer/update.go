@@ -23,8 +23,10 @@ type diff struct {
 	// along are the values that both have, if an address is among the rivals. They are written with it, or else its site would
 	// not get them once the owner has chosen it.
 	along []codec.Cell
-	// leftOut names the values that no date tells from those that were purged here.
+	// leftOut names the values that an import has brought, by the item's date, and that were purged here.
 	leftOut []string
+	// afterPurge says that nothing tells some rivals from values that were purged here.
+	afterPurge bool
 
 	since int64 // the item's date at the last import
 	later bool  // it has a later one now
@@ -39,6 +41,8 @@ type comparison struct {
 	heads  records.Heads
 	older  bool
 	sameID bool
+	// brought says that an import has brought the item as it was at the entry's date, or later.
+	brought bool
 	// ruleless says that the record came by a release or a format that dropped rules for filling.
 	ruleless bool
 }
@@ -60,6 +64,7 @@ func (im *importer) compare(st *step) {
 	c.ruleless = r.marks == nil || st.Source.ID != "" && r.ids(st.Source.Product) == 0
 	if date := knownTime(st.Modified); date != 0 && m.date != 0 {
 		st.diff.since, st.diff.later, c.older = m.date, date > m.date, date < m.date
+		c.brought = date <= m.brought
 	}
 	c.run()
 	if st.diff.later && unnumbered(st.Path) != unnumbered(r.Path()) {
@@ -119,8 +124,8 @@ func (c comparison) run() {
 			if c.sameID && cell.Key[0] == codec.TagField && len(ours) > 0 && !ours.Conflicting() && ours[0].Same(cell) {
 				d.echoes = append(d.echoes, cell)
 			}
-		case c.older && (purged || c.had(cell)): // An earlier import has brought it.
-		case purged && !known && !governs(cell) && (d.since != 0 && !d.later || d.since == 0 && len(ours) > 0 && c.purgedSince()):
+		case c.older && (purged && c.brought || c.had(cell)): // An earlier import has brought it.
+		case purged && !known && !governs(cell) && c.brought:
 			d.leftOut = append(d.leftOut, codec.Label(cell.Key))
 		case c.ruleless && (len(c.heads.Of(cell.Key)) == 0 && c.narrows(cell) || untouched && c.relabels(cell)):
 			repairs = append(repairs, cell)
@@ -130,7 +135,7 @@ func (c comparison) run() {
 			if c.sameID && d.later && untouched && !cell.Unset() && !purged && !c.had(cell) {
 				d.updates = append(d.updates, cell)
 			} else {
-				d.rivals = append(d.rivals, cell)
+				d.rivals, d.afterPurge = append(d.rivals, cell), d.afterPurge || purged && !known && !cell.Unset()
 			}
 		}
 	}
@@ -157,12 +162,6 @@ func (c comparison) run() {
 	if slices.ContainsFunc(d.rivals, func(o codec.Cell) bool { return o.IsValue() && governs(o) && site.IsField(o.Key[1:]) }) {
 		d.along, d.echoes = c.unchanged(), nil
 	}
-}
-
-// purgedSince reports whether the record's history was purged after the entry's date, or the entry has none.
-func (c comparison) purgedSince() bool {
-	date := knownTime(c.Modified)
-	return c.heads.HistoryPurged() && (date == 0 || slices.ContainsFunc(c.heads.Of(codec.KeyErased), func(w records.Write) bool { return w.Of.Header().Time >= date }))
 }
 
 // unchanged returns those of the entry's fields that the record has already, and that are not among the rivals.
