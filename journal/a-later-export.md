@@ -10,7 +10,7 @@ Only the chosen ones were built.
 
 | Question | Chosen | Others, and why not |
 |---|---|---|
-| What to compare with | the imported write, in the history | A hash of it would confirm a guess of a purged password. So such a record no longer gets the fingerprint that imports used to write. After `purge --history` there is nothing to compare with: the same or an older export changes nothing, and a later one makes a conflict. A value that no date places is left out and named |
+| What to compare with | the imported write, in the history | A hash of it would confirm a guess of a purged password. So such a record no longer gets the fingerprint that imports used to write. After `purge --history` there is nothing to compare with: the same or an older export changes nothing, and any other makes a conflict. Leaving out what no date placed [lost new passwords](bugs/an-import-cannot-tell-a-purged-password-from-a-new-one.md) |
 | How ours stays current | a flag that ranks the import's write last | By the old order a value beats its absence, and a later import an earlier one, so a new `url2` would have been shown and filled. A held write would have made `get` exit 7 |
 | What a purge leaves | a list of keyed digests, written with the import | Written by the purge, every way of purging would have to know of it. The key is in the vault beside the digests, since all devices and a later vault need it. So they hide only an ID that cannot be guessed, as these products' are |
 | A file with no IDs | found by the path, name and address that it came with; only conflicts | To take the file's value lets an old file roll back. To add a twin leaves the dead password unmarked |

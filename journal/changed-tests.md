@@ -1226,3 +1226,14 @@ Another model read these two changes again, and planted one fault: a choice betw
 
 **A planted bug was no longer caught.** With the visit to all of home's mailboxes taken out, `recovery-past-lying-servers` still passed: a device now reads its earlier keys' slots there even with no peer left.
 That scenario stays. The planted bug now belongs to a twin that recovers from a file, which has no such keys. It fails 5 seeds of 8 with the bug, and none of 60 without. This had no second reader.
+
+## Imports after a purge, and a file's rules
+
+These have had no second reader. The last is in `internal/app/browser`, and the others in `internal/vault/records/transfer`.
+
+| Test | Was | Is |
+|---|---|---|
+| `TestAPurgedPasswordStaysOutIfNoDateShowsItToBeNew`, and two expected failures that wanted a purged value out | A value that no date places is left out, which also drops a new one | `TestAValueThatMayBePurgedOrNewIsKeptAsAConflict` wants it kept, with ours current and a warning. **Weaker** for a purged value, which is now a limit |
+| `TestAnExportSeenInTheTrashIsNotLeftOutInSilence` | One of its two stories wanted only a warning | `TestAnExportThatWasOnlySeenIsNotTakenForPurged` wants the value stored in both |
+| `TestAFilesPasswordIsOfferedOnlyWhereItsOwnRulesAllow` | A page that the file's rule excludes gets our password | It gets none |
+| `TestAPageCanGoBackToTheNameThatItWasGiven` | A page's two updates end in [a conflict](bugs/two-updates-from-the-browser-conflict.md) | Each in turn is the only login |

@@ -1,20 +1,20 @@
 # After `purge --history`, an import cannot tell a purged password from a new one
 
-State: open
+State: limit
 
 **Found by** models: the first case with the real programs, the others by reading the code and by tests.
 
-An import compares a file's value with the one that the last import brought. A purge of the history erases that, and may leave no hash of it. The import then goes by dates, and errs both ways. Ours stays current in each case.
+An import compares a file's value with the one that the last import brought. A purge of the history erases that, and may leave no hash of it.
 
-| Story, after the purge | What happens | What should |
-|---|---|---|
-| The item has a later date, but only another field has changed | The purged password comes back, as a conflict | It stays out |
-| The same CSV file, and the field was removed here, not replaced | The purged value comes back, as a conflict | It stays out |
-| A CSV file with a password that is really new | It is named in a warning, and not stored. So it is with every later CSV file | It is a conflict |
+**The loss, which is fixed.** With no date to go by, the import took the value for the purged one, named it and left it out. A CSV file's new password was then never stored.
+So was that of an export which had only been seen while the record or the item was in the trash, since its date counted as imported.
+Now a value is left out only if the item's date is no later than one at which an import brought its values. Any other is a conflict, in which ours stays current. The guess from the purge's own date is gone, and a mark says whether it brought anything.
 
-To end the first two, keep ours with `keystead resolve` and purge the history again. For the third, save the password by hand before you delete the file.
+**The limit.** Import a row with password P, replace it, and purge the history. What is left must say nothing of P, or it would confirm a guess of it. So a second file with Q meets the same knowledge whether Q is P or not.
+The same holds for an item with a later date, which another field may have caused. The import keeps the data, and warns that a purged value may be back. To refuse instead, it would have to refuse every such value, new ones too.
+This argument has had no second reader.
 
-**Considered, and not built.** Always leaving the value out drops new passwords from every kind of file, and always making a conflict undoes a purge with the very file that it followed.
-A digest of the purged value would tell them apart, and would confirm a guess of it. The way out is to ask the owner, during the import, for each such value.
+**Considered, and not built.** Asking the owner about each value: a script cannot answer, and the conflict asks the same question later.
 
-**Tests.** In `internal/vault/records/transfer`: `TestKnownAChangeOfAnotherFieldLeavesAPurgedPasswordOut`, `TestKnownAPurgedFieldStaysOutWithTheSameRow` and `TestKnownARowsNewPasswordIsKeptAfterAPurgeOfTheHistory`.
+**Tests,** in `internal/vault/records/transfer`. `TestAValueThatMayBePurgedOrNewIsKeptAsAConflict` and `TestAnExportThatWasOnlySeenIsNotTakenForPurged` failed before the fix.
+`TestAPurgedPasswordStaysOutIfItsItemHasNotChanged` and `TestAFieldThatMayBePurgedOrNewDoesNotBecomeCurrent` hold the rest.

@@ -1,16 +1,20 @@
-# An import on a device that has not synced brings a deleted login back
+# An import on a device that has not synced brings a purged login back
 
 State: open
 
 **Found by** a model, with the real programs.
 
-**How it shows.** One device imports a file, and deletes or purges a login. Another, which has heard of neither, imports the same file. Once they sync, the login is in use on both, with no conflict and no warning.
+**How it shows.** One device imports a file, and purges a login. Another, which has heard of neither, imports the same file. Once they sync, the login is in use on both, with no conflict and no warning.
 
-An update that crosses a delete or a purge also brings the record back, but with a conflict, as any edit does. That is meant, and `TestAnImportThatCrossesAnotherCommand` holds it.
+**Fixed for the trash.** A plain delete did the same. The second import makes a twin, and a twin that was deleted by a device that had not met the other went its own way.
+Twins that were imported from one item are now tied from the start, so the delete crosses an edit, which is a conflict on `@state`. `TestAFirstImportThatCrossesADeleteIsAConflict` failed before that.
 
-**Cause.** The second import makes a twin, and a twin that is deleted by a device that has not met the other goes its own way. What keeps a deleted item out is consulted only by `import`, on the device that runs it.
+**Why a purge is left.** It erases the first twin's mark, so the merge has nothing to compare.
 
-**Considered, and not built.** Letting the delete end the twin would end a write that it has not seen, and that may have a newer password. A conflict is right. It needs the merge to compare the marks of twins,
-and after a purge the digests of IDs, which do not yet say which record each was for.
+| Considered, and not built | Why not |
+|---|---|
+| Let the purge end the twin | It would end a write that it has not seen, which may have a newer password |
+| Derive the record's ID from the item's, so that there are no twins | IDs outlast a purge, and this one would be a digest with no key. The second import also has its own path, so no conflict would show |
+| Count an item's digests in the list of imported IDs against its records | The merge of one record would depend on another, under keys that may come later. A row has no digest at all |
 
-**Test.** `TestKnownAFirstImportThatCrossesADeleteIsNotSilent`, in `internal/vault/records/transfer`.
+**Test.** `TestKnownAFirstImportThatCrossesAPurgeIsNotSilent`, in `internal/vault/records/transfer`.

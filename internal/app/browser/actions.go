@@ -54,6 +54,16 @@ type given struct {
 	settled map[string][sha256.Size]byte
 }
 
+func (o offer) settled() map[string][sha256.Size]byte {
+	digests := map[string][sha256.Size]byte{}
+	for field, value := range map[string]string{"username": o.login(), "password": o.fields["password"]} {
+		if !slices.Contains(o.record.Conflicts, field) {
+			digests[field] = digest(value)
+		}
+	}
+	return digests
+}
+
 // given returns what a page was given, under the ID that its record has now.
 func (v vault) given(c call) (g given, err error) {
 	g, ok := c.session.given[c.UUID]
@@ -97,13 +107,7 @@ func (v vault) getLogins(c call) (fields, error) {
 	}
 	for _, o := range offers {
 		r := o.record
-		g := given{at, r.ID, r.Path, r.Version, o.doubt == "", map[string][sha256.Size]byte{}}
-		for field, value := range map[string]string{"username": o.login(), "password": o.fields["password"]} {
-			if !slices.Contains(r.Conflicts, field) {
-				g.settled[field] = digest(value)
-			}
-		}
-		c.session.given[o.uuid] = g
+		c.session.given[o.uuid] = given{at, r.ID, r.Path, r.Version, o.doubt == "", o.settled()}
 	}
 	return fields{"entries": entries, "count": len(entries)}, nil
 }

@@ -1,6 +1,7 @@
 package browser
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -338,6 +339,41 @@ func BenchmarkLookup(b *testing.B) {
 	run("a conflict", func(int) int { return 0 }, 3, func(int) {})
 }
 
+func TestAnUpdateReplacesThePagesOwnEarlierOne(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.put("bank", bankLogin)
+	x := r.approved()
+	uuid := x.logins(bank)[0].UUID
+	for _, typed := range [][2]string{{"ada", "mistyped"}, {"ann", "second"}, {"", "third"}, {"ada", "hunter2"}} {
+		x.want(x.save(uuid, bank, typed[0], typed[1]), 0)
+		if got := do(r, ops.Get, "bank"); got.Fields["password"] != typed[1] || got.Fields["username"] != cmp.Or(typed[0], "ann") || len(got.Conflicts) > 0 {
+			t.Fatalf("after %v, the record is %+v", typed, got)
+		}
+	}
+	r.put("bank", set{"password": "unseen"})
+	for _, password := range []string{"fourth", "fifth"} {
+		x.want(x.save(uuid, bank, "ada", password), 0)
+	}
+	if !slices.ContainsFunc(x.logins(bank), func(e entry) bool { return e.Password == "unseen" }) {
+		t.Error("an edit that the page has not seen was replaced")
+	}
+}
+
+func TestASecondUpdateLeavesANameThatThePageHasNotSeen(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.put("bank", bankLogin)
+	x := r.approved()
+	uuid := x.logins(bank)[0].UUID
+	r.put("bank", set{"username": "lovelace"})
+	x.want(x.save(uuid, bank, "ada", "second"), 0)
+	x.want(x.save(uuid, bank, "ann", "third"), 0)
+	if !slices.Contains(do(r, ops.Get, "bank").Conflicts, "username") {
+		t.Error("the name was replaced")
+	}
+}
+
 func TestAnUpdateOfARecordThatIsNotThePagesBecomesANewLogin(t *testing.T) {
 	t.Parallel()
 	const other = "https://other.example"
@@ -416,8 +452,9 @@ func TestAPageCanGoBackToTheNameThatItWasGiven(t *testing.T) {
 	x := r.approved()
 	uuid := x.logins(bank)[0].UUID
 	x.want(x.save(uuid, bank, "bob", "hunter2"), 0)
+	x.wantList(x.logins(bank), "bob:hunter2") // in another tab
 	x.want(x.save(uuid, bank, "ada", "hunter2"), 0)
-	x.wantList(x.logins(bank), ":", "ada:hunter2", "bob:hunter2")
+	x.wantList(x.logins(bank), "ada:hunter2")
 }
 
 func TestHalfASurrogatePairIsNotSavedAsAnotherCharacter(t *testing.T) {

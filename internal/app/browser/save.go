@@ -58,7 +58,30 @@ func (v vault) setLogin(c call) (fields, error) {
 	if err == nil {
 		_, err = ops.Put.Call(v.ctx, v.client, changes)
 	}
+	if err == nil && c.UUID != "" {
+		v.noteSaved(c)
+	}
 	return fields{"error": "success"}, err // the only word by which the extension knows that it was saved
+}
+
+// noteSaved counts the record's new version as given, if its login is just what the page has sent. The page's next update
+// then replaces this one. If anything fails, that update is a conflict, which loses nothing.
+func (v vault) noteSaved(c call) {
+	g, err := v.given(c)
+	if err != nil {
+		return
+	}
+	sent := map[string][sha256.Size]byte{"username": digest(c.Login), "password": digest(c.Password)}
+	if c.Login == "" {
+		sent["username"] = g.settled["username"]
+	}
+	offers, _ := v.offers(g.place)
+	for _, o := range offers {
+		if o.record.ID == g.id && !o.record.Mixed && maps.Equal(o.settled(), sent) {
+			g.path, g.version, g.settled = o.record.Path, o.record.Version, sent
+			c.session.given[c.UUID] = g
+		}
+	}
 }
 
 // update changes what differs from the version that the page was given. A value that has been saved since then, here or

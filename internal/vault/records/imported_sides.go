@@ -8,6 +8,7 @@ import (
 )
 
 // offeredAt leaves out an import's rivals, unless the record would fit the page if the owner chose them.
+// Where ours is that a field has no value, the page gets none.
 func (h Heads) offeredAt(page site.Page) Heads {
 	if !slices.ContainsFunc(h, Write.IsRival) {
 		return h
@@ -18,11 +19,11 @@ func (h Heads) offeredAt(page site.Page) Heads {
 			theirs.Add(w.Key[1:], w.Value)
 		}
 	}
-	if _, ok := theirs.Allow(page); ok {
-		return h
-	}
-	// Their addresses stay, since those show which site each value was saved for.
-	return slices.DeleteFunc(h, func(w Write) bool { _, isAddress := w.address(); return w.IsRival() && !isAddress })
+	_, fits := theirs.Allow(page)
+	return slices.DeleteFunc(slices.Clone(h), func(w Write) bool {
+		_, isAddress := w.address() // Their addresses stay, since those show which site each value was saved for.
+		return w.IsRival() && !isAddress && (!fits || !h.Has(w.Key))
+	})
 }
 
 // meantFor is savedFor, of a write or of an import's rival with its value. An import that brings a new address repeats

@@ -46,15 +46,22 @@ func (x *siteIndex) remove(r *Merged) {
 	delete(x.hosts, r)
 }
 
-// Rules returns what says where a record is filled in. An import's rival has no say until the owner has chosen it.
-func (h Heads) Rules() site.Rules {
-	rules := site.Rules{}
+// allow is site.Rules.Allow for a record. Until the owner has chosen it, an import's rival can keep a login from a page, but
+// give it to none.
+func (h Heads) allow(page site.Page) (distance int, ok bool) {
+	ours, all := site.Rules{}, site.Rules{}
 	for _, w := range h {
 		if w.Key[0] == codec.TagField && !w.IsRival() {
-			rules.Add(w.Key[1:], w.Value)
+			ours.Add(w.Key[1:], w.Value)
+		}
+		if w.Key[0] == codec.TagField {
+			all.Add(w.Key[1:], w.Value)
 		}
 	}
-	return rules
+	if distance, ok = ours.Allow(page); ok && slices.ContainsFunc(h, Write.IsRival) {
+		_, ok = all.Allow(page)
+	}
+	return distance, ok
 }
 
 // Logins returns the records outside the trash and the archive whose addresses and rules, shown or in conflict, give a page
@@ -72,7 +79,7 @@ func (s *State) Logins(page site.Page) (out []Login) {
 			}
 			tried[r] = true
 			h := s.fillingHeads(r)
-			if distance, ok := h.Rules().Allow(page); ok {
+			if distance, ok := h.allow(page); ok {
 				l := s.login(r, page.Site, h.offeredAt(page))
 				out, distances[l.Path] = append(out, l), distance
 			}

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"strings"
 
 	"keystead.example/keystead/internal/names"
 	"keystead.example/keystead/internal/vault/records/codec"
@@ -13,7 +14,7 @@ import (
 // Two devices that create one path, each unaware of the other, make twins: records whose IDs have
 // the same first half, called their family. While twins stay at that path they are shown as one
 // record. An edit to that record ties them for good, but a twin that is moved or deleted by a
-// device that has not met the other goes its own way.
+// device that has not met the other goes its own way. Twins that were imported from one item are tied from the start.
 
 // newRecord adds an empty record to the state.
 func (s *State) newRecord(id uint64) *Merged {
@@ -118,8 +119,18 @@ func (s *State) TiedGroups(r *Merged) iter.Seq2[uint64, []*Merged] {
 		}
 		return id
 	}
+	ofItem := map[string]uint64{}
 	for m := range s.Members(r) {
-		for _, id := range m.Ties(m.Heads(nil)) {
+		h := m.Heads(nil)
+		ties := m.Ties(h)
+		for item := range h.importedItems() {
+			if first, ok := ofItem[item]; ok {
+				ties = append(ties, first)
+			} else {
+				ofItem[item] = m.id
+			}
+		}
+		for _, id := range ties {
 			if a, b := lowest(m.id), lowest(id); a != b {
 				links[max(a, b)] = min(a, b)
 			}
@@ -130,6 +141,23 @@ func (s *State) TiedGroups(r *Merged) iter.Seq2[uint64, []*Merged] {
 		groups[lowest(m.id)] = append(groups[lowest(m.id)], m)
 	}
 	return maps.All(groups)
+}
+
+// importedItems yields the items of other products that a record stands for. One whose import was undone, or that came in
+// that product's trash, stands for none: nobody has deleted it here.
+func (h Heads) importedItems() iter.Seq[string] {
+	return func(yield func(string) bool) {
+		marks, state := h.Of(codec.KeySource), h.Of(codec.KeyState)
+		undone := slices.ContainsFunc(marks, func(w Write) bool { return strings.HasPrefix(w.Value, string(codec.SourceUndone)) })
+		if undone || len(state) > 0 && state[0].Removes() && state[0].Of.Imported() {
+			return
+		}
+		for _, w := range marks {
+			if len(w.Value) > codec.SourceItemAt && !yield(w.Value[codec.SourceItemAt:]) {
+				return
+			}
+		}
+	}
 }
 
 // NeverMoved reports whether the record is still at the path that it was created with.

@@ -108,6 +108,9 @@ const (
 	SourceUndone   = 'u' // the record went to the trash with its import, so another import may bring the item again
 )
 
+// SourceItemAt is where a value of KeySource names its item: after that byte, a number for the file, and a date.
+const SourceItemAt = 1 + 4 + 8
+
 // ChangeID names a change.
 type ChangeID [IDSize]byte
 

@@ -67,7 +67,7 @@ func TestAFilesPasswordIsOfferedOnlyWhereItsOwnRulesAllow(t *testing.T) {
 	d := recordstest.NewDevice(t, 1)
 	d.Load(item(10, "one"))
 	d.Load(item(20, "two", "url match", "host"))
-	recordstest.Equal(t, "filled", [][]string{filledAt(d, "bank.test"), filledAt(d, "forum.bank.test")}, [][]string{{"one", "two"}, {"one"}})
+	recordstest.Equal(t, "filled", [][]string{filledAt(d, "bank.test"), filledAt(d, "forum.bank.test")}, [][]string{{"one", "two"}, nil})
 }
 
 func TestAConflictEndsOnceALaterExportAgrees(t *testing.T) {

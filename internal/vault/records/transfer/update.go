@@ -292,8 +292,8 @@ func emitDiff(e *edit.Editor, st *step) error {
 	}
 	defer func(now int64) { e.Now, e.Ticks, e.Flags = now, 0, 0 }(e.Now)
 	h := r.Heads(nil)
-	if len(d.updates) > 0 { // The owner's own later edit still dates the record.
-		e.Now = min(e.Now, max(cmp.Or(knownTime(st.Modified), e.Now), r.Modified()))
+	if len(d.updates) > 0 { // The item's date ranks them against another device's import.
+		e.Now = min(e.Now, cmp.Or(knownTime(st.Modified), e.Now))
 	}
 	var writes []edit.Staged
 	for _, c := range d.updates {
@@ -306,6 +306,11 @@ func emitDiff(e *edit.Editor, st *step) error {
 		}
 		e.Change(r, writes, nil)
 	})
+	if state := h.Of(codec.KeyState); len(state) > 0 && r.Modified() > e.Now { // The owner's own later edit still dates the record.
+		header := e.Header(r.ID(), 1)
+		header.Flags, header.Time = e.Flags, r.Modified()
+		e.Emit(header, []edit.Staged{edit.Over(h, codec.StateCell(codec.StateEdited))}, nil)
+	}
 	var absent, rivals []edit.Staged
 	for _, c := range slices.Concat(d.rivals, d.along) {
 		c.Flags |= codec.WriteRival
