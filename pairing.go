@@ -61,6 +61,8 @@ type Newcomer struct {
 	Was []DeviceName `json:"was,omitempty"`
 	// Brought is what it did hand over. It is set when Wait returns.
 	Brought *HandOver `json:"brought,omitempty"`
+	// Browser is nil unless it lives in one.
+	Browser *InBrowser `json:"browser,omitempty"`
 	// Incomplete says, when Wait returns, that it still lacks part of the vault, such as attachments that it has no room for.
 	Incomplete bool `json:"incomplete,omitempty"`
 }
@@ -75,7 +77,7 @@ func (i *Invitation) Wait(ctx context.Context, confirm func(Newcomer) bool) (New
 
 func publicNewcomer(n pair.Newcomer) Newcomer {
 	out := Newcomer{Name: n.Name, Check: n.Check, Returning: n.Returning, Removed: n.Removed, Brought: publicHandOver(n.Brought), Incomplete: n.Incomplete}
-	if n.Was != nil {
+	if out.Browser = publicBrowser(n.Browser); n.Was != nil {
 		out.Was = deviceNames(n.Was)
 	}
 	return out

@@ -42,9 +42,13 @@ type Status struct {
 	Fault string `json:"fault"`
 	// LocalOnly counts the edits here, whoever wrote them, that no paired peer is known to hold.
 	LocalOnly int `json:"local_only"`
-	// Unchecked is how many of those are by peers whose word cannot be checked until more of their edits have come.
+	// Unchecked is how many of LocalOnly are by peers whose word cannot be checked until more of their edits have come.
 	Unchecked int `json:"unchecked,omitempty"`
-	// AwaitsUnlock says that some of those can be passed on only while the device is unlocked.
+	// InBrowsersOnly counts the edits that are synced, but whose only other copies are in browsers.
+	InBrowsersOnly int `json:"in_browsers_only,omitempty"`
+	// NeedsBackup says that only browsers hold the vault. An app should urge the owner to keep a backup, or to pair a computer.
+	NeedsBackup bool `json:"needs_backup,omitempty"`
+	// AwaitsUnlock says that some of LocalOnly can be passed on only while the device is unlocked.
 	AwaitsUnlock bool `json:"awaits_unlock,omitempty"`
 	// Conflicts and Held count records and edited fields that await the owner. A locked
 	// device cannot count them: if edits have arrived since it last could, Uncounted is set,
@@ -66,7 +70,7 @@ type Status struct {
 	AwaitHistory int `json:"await_history,omitempty"`
 	// NewerFormat counts stored edits that only a later release can read.
 	NewerFormat int `json:"newer_format"`
-	// OldStore is the folder with the vault that this device has left. It is deleted once no edit is local-only.
+	// OldStore is the folder with the vault that this device has left. It is deleted once no edit is local-only, or in browsers only.
 	OldStore string `json:"old_store,omitempty"`
 	// Unconfirmed lists the removals that the owner has to confirm on this device.
 	Unconfirmed []UnconfirmedRemoval `json:"unconfirmed"`
@@ -127,6 +131,10 @@ type Device struct {
 	Push        PushState `json:"push,omitempty"`
 	PushService string    `json:"push_service,omitempty"`
 	PushError   string    `json:"push_error,omitempty"`
+	// Browser is nil unless the device lives in one. Persistent then says that the browser has promised to keep its
+	// storage. Without that, its word makes no edit synced.
+	Browser    *InBrowser `json:"browser,omitempty"`
+	Persistent bool       `json:"persistent,omitempty"`
 	// ClockSkew is how far the peer's clock is ahead, when that is over five minutes either way.
 	ClockSkew time.Duration `json:"clock_skew_ns"`
 }
@@ -215,6 +223,7 @@ func (v *Vault) Status() (s Status, err error) {
 			s.Fault = fault.Error()
 		}
 		s.Doubts = doubtsOf(c, status.OfReads(c.Lacks()))
+		v.describeBrowsers(c, &s)
 		s.OldStore = v.driver.OldStore()
 		s.NoRoom = c.Replica.Stock.WaitsForRoom()
 		s.Unconfirmed, s.Erasing = describeErasing(c)
@@ -240,6 +249,9 @@ func (v *Vault) device(s status.DeviceStatus) Device {
 	}
 	if d.Version, d.Format = s.Release, int(s.Reads); d.Self {
 		d.Version, d.Format = v.options.Version, format.Version
+	}
+	if d.Browser, d.Persistent = publicBrowser(wording.OfBrowser(v.driver.Core(), s.Identity)), s.Persistent; d.Self && d.Browser != nil {
+		d.Persistent = v.driver.Options().Persistent != nil && v.driver.Options().Persistent()
 	}
 	if subscription, stale := push.SubscriptionOf(v.driver.Core(), s.ID); subscription != nil {
 		d.Push, d.PushService, d.PushError = PushActive, subscription.Service(), v.driver.Pusher().Trouble(s.ID)

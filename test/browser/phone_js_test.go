@@ -17,11 +17,13 @@ import (
 	"keystead.example/keystead"
 )
 
+var persistent = &keystead.Browser{Persistent: func() bool { return true }}
+
 // reopen waits for the lock, which the browser frees a moment after the last worker has ended.
 func reopen(t *testing.T, dir string) *keystead.Vault {
 	t.Helper()
 	for ctx := bounded(t); ; time.Sleep(20 * time.Millisecond) {
-		v, err := keystead.Open(ctx, keystead.Options{Dir: dir})
+		v, err := keystead.Open(ctx, keystead.Options{Dir: dir, Browser: persistent})
 		if errors.Is(err, keystead.ErrInUse) && ctx.Err() == nil {
 			continue
 		}
@@ -37,7 +39,7 @@ func reopen(t *testing.T, dir string) *keystead.Vault {
 
 func TestPairs(t *testing.T) {
 	setup := keystead.Setup{Name: "phone", Passphrase: passphrase}
-	v := must(keystead.Join(bounded(t), keystead.Options{Dir: "phone"}, setup, os.Getenv("CODE"), nil))
+	v := must(keystead.Join(bounded(t), keystead.Options{Dir: "phone", Browser: persistent}, setup, os.Getenv("CODE"), nil))
 	has(t, v, beforePairing)
 	must(0, v.WaitSynced(bounded(t), must(save(v, phoneLive))))
 	awaitRecord(t, v, laptopLive)

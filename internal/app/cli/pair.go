@@ -111,6 +111,9 @@ func (a *app) inviteCmd() *cobra.Command {
 			Out: writerFunc(func(code []byte) (int, error) { return len(code), a.showCode(string(code)) }),
 			Confirm: func(n keystead.Newcomer) bool {
 				console.Say("%q asks to join, with check code %s", n.Name, n.Check)
+				if n.Browser != nil {
+					console.Say("It lives in a browser. %s", n.Browser.Caution)
+				}
 				if n.Returning {
 					console.Say("Its folder has been in this vault before, and brings any edits that the vault lacks.")
 				}

@@ -131,6 +131,9 @@ func (a *app) printWaiting(s keystead.Status) {
 		a.line("%-11s %s", d.Reason+":", d.What)
 		a.line("            (%s)", d.Next)
 	}
+	if s.InBrowsersOnly > 0 {
+		a.line("browsers:   the only other copies of %s are in browsers, which can lose them; pair another computer, or run `keystead backup`", prose.Count(s.InBrowsersOnly, "edit"))
+	}
 	if s.AwaitsUnlock {
 		a.line("unlock:     this device may have edits that no other has, and can pass them on only while it is unlocked")
 	}

@@ -159,6 +159,11 @@ func localOnly(status keystead.Status) error {
 			return exit.WithHint(err, "nothing is lost; %s", f.Next)
 		}
 	}
+	for _, d := range status.Devices {
+		if d.State == keystead.Paired && !d.Self && d.Browser != nil && !d.Persistent && d.Behind == 0 {
+			return exit.WithHint(err, "nothing is lost; %q has all, but its browser may clear that at any time: install the app there, or pair another computer", d.Name)
+		}
+	}
 	return err
 }
 

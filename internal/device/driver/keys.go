@@ -41,6 +41,10 @@ func (d *Driver) StartDevice(name string, passphrase []byte) (fresh *crypt.Devic
 		return nil, nil, errs.Also(err, records.ErrInvalid)
 	}
 	fresh = crypt.NewDevice(rand.Reader, name)
+	fresh.Identity.Browser = d.options.Browser
+	if err := fresh.Identity.Validate(); err != nil {
+		return nil, nil, errs.Also(err, records.ErrInvalid)
+	}
 	wrapping, err = d.wrap(fresh.Author, passphrase)
 	return fresh, wrapping, err
 }

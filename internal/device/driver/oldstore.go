@@ -35,13 +35,13 @@ func (d *Driver) OldStore() string {
 	return d.folder.OldDir()
 }
 
-// tendOldStore follows each step, and deletes the store of the vault that was left once no edit is on this device alone. It needs the lock.
+// tendOldStore follows each step, and deletes the store of the vault that was left once no edit is only here or in browsers. It needs the lock.
 func (d *Driver) tendOldStore() {
 	r := d.core.Replica
 	if d.hasOldStore && !d.oldStoreShut && !d.store.ReadOnly() && d.wasRecovered() {
 		d.oldStoreShut = d.guardOldStore(true) == nil
 	}
-	if !d.hasOldStore || d.store.ReadOnly() || r.Joining() || r.IsRestored() || len(r.Peers.All()) == 0 || r.Newcomers.Missing() > 0 || r.Acks.LocalOnly() > 0 {
+	if !d.hasOldStore || d.store.ReadOnly() || r.Joining() || r.IsRestored() || len(r.Peers.All()) == 0 || r.Newcomers.Missing() > 0 || r.Acks.WithoutBrowsers().LocalOnly() > 0 {
 		return
 	}
 	d.hasOldStore = false

@@ -25,3 +25,6 @@ func DefaultLinks(config paths.Config) Links {
 
 // DefaultStateDir is only a name here.
 func DefaultStateDir() (string, error) { return "state", nil }
+
+// InBrowser says that every device made here is marked as a browser.
+const InBrowser = true

@@ -35,3 +35,6 @@ func DefaultStateDir() (string, error) {
 	}
 	return filepath.Join(dir, "keystead"), err
 }
+
+// InBrowser says that every device made here is marked as a browser.
+const InBrowser = false

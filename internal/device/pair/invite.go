@@ -36,6 +36,7 @@ type Newcomer struct {
 	Removed               []string
 	Was                   []naming.Device
 	Brought               *wording.HandOver
+	Browser               *wording.Browser
 }
 
 // Invitation is an open offer to pair one device.
@@ -204,6 +205,7 @@ func (i *Invitation) Wait(ctx context.Context, confirm func(Newcomer) bool) (New
 		} else if err := cmp.Or(unrelated, i.checkKeys(c)); err != nil {
 			return err
 		}
+		n.Browser = wording.OfBrowser(c, device)
 		for _, id := range was {
 			if m := c.Replica.Roster().Get(id); m.Paired() && !m.Paper && id != c.Replica.ID() {
 				n.Was = append(n.Was, naming.Of(m))

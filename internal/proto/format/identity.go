@@ -1,6 +1,7 @@
 package format
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"unicode"
@@ -29,6 +30,8 @@ type Identity struct {
 	LinkDH   PublicKey // opens envelopes; usable while locked
 	Author   PublicKey // signs everything else
 	KEM      []byte    // opens content keys
+	// Browser is nil unless the device lives in one. It is encoded only if it is set.
+	Browser *Browser `cbor:"-"`
 }
 
 // ID returns the device's ID, which commits to the whole identity.
@@ -42,7 +45,7 @@ func (i *Identity) Validate() error {
 	if len(i.KEM) != kemKeySize {
 		return malformed("device key")
 	}
-	return CheckName(i.Name)
+	return cmp.Or(i.Browser.validate(), CheckName(i.Name))
 }
 
 // CheckName says why name cannot be a device's name.

@@ -26,7 +26,7 @@ type Statement struct {
 	Holes []byte
 	// Edition is the serial of its server list, if the vault follows a publisher.
 	Edition uint64
-	Reads   uint8 // the highest protocol that it reads
+	Reads   uint8 // the highest protocol that it reads, and perhaps Persistent
 }
 
 // Row is what a statement says about one device.

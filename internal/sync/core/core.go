@@ -35,6 +35,8 @@ type Config struct {
 	Seal crypt.SealFunc
 	// AlwaysOn promises peers a beacon. NoServers ignores the server list.
 	AlwaysOn, NoServers bool
+	// Persistent, in a browser, says whether that has promised to keep the disk.
+	Persistent func() bool
 	// CheckpointEvery replaces the least number of edits between checkpoints.
 	CheckpointEvery int
 	// EarlierErasing is as in replica.Config.
@@ -74,6 +76,7 @@ func start(cfg Config, fill func(*replica.Replica) error) (*Core, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.Statements.AskPersistent(cfg.Persistent)
 	return &Core{Replica: r, Scheduler: s}, nil
 }
 

@@ -107,6 +107,7 @@ func Device(d keystead.Device) string {
 		prose.When(d.Behind > 0, "lacks "+prose.Count(d.Behind, "change")),
 		prose.When(d.Ahead > 0, "has "+prose.Count(d.Ahead, "change")+" not yet here"),
 		"route: "+d.Route,
+		prose.When(d.Browser != nil, "in a browser"+prose.When(!d.Persistent, " that may clear it")),
 		prose.When(d.PushError != "", "cannot be woken through "+d.PushService+": "+d.PushError),
 		prose.When(d.ClockSkew > 0, "its clock is "+prose.Span(d.ClockSkew)+" ahead"),
 		prose.When(d.ClockSkew < 0, "its clock is "+prose.Span(d.ClockSkew)+" behind"))

@@ -146,7 +146,8 @@ func (er *Eraser) Ripe(k *checkpoint.Checkpoint) bool {
 		return false
 	}
 	// If this device were removed now, its checkpoint would be void, and only the edits themselves could be held.
-	return len(er.peers.All()) == 0 || !er.acks.AloneUnder(k) && !er.acks.AloneWithOthersUnder(k) && !er.acks.AloneWithSealUnder(k) && !er.checkpoints.AloneWithMadeUp()
+	acks := er.acks.WithAllBrowsers()
+	return len(er.peers.All()) == 0 || !acks.AloneUnder(k) && !acks.AloneWithOthersUnder(k) && !acks.AloneWithSealUnder(k) && !er.checkpoints.AloneWithMadeUp()
 }
 
 // EraseTo moves to the attic what a checkpoint stands for, and the checkpoints that it supersedes.

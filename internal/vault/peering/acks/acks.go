@@ -37,6 +37,8 @@ type Acks struct {
 	chunks      *chunks.Set
 
 	state *StoredSeal
+	// counts says whose word is taken.
+	counts func(*peers.Peer) bool
 }
 
 // StoredSeal is this package's share of the stored state.
@@ -53,7 +55,7 @@ func New(
 ) *Acks {
 	return &Acks{
 		state: state, local: local, trust: trust, seals: seals, peers: peers, checkpoints: checkpoints, lineage: lineage, carried: carried,
-		basis: basis, current: current, stock: stock, tx: local.Tx, chunks: local.Chunks,
+		basis: basis, current: current, stock: stock, tx: local.Tx, chunks: local.Chunks, counts: keepsItsStore,
 	}
 }
 
@@ -68,7 +70,7 @@ func (ak *Acks) acknowledger(author format.DeviceID) func(*history.Node) bool {
 	}
 	var acks []ack
 	for _, p := range ak.peers.All() {
-		if row, frontier := p.Stated.Row(author), ak.peers.Acknowledged(p); row != nil && frontier != nil {
+		if row, frontier := p.Stated.Row(author), ak.peers.Acknowledged(p); row != nil && frontier != nil && ak.counts(p) {
 			acks = append(acks, ack{p, row, ak.local.Graph.Cover(author, frontier, history.Proved), ak.highestHole(p, row)})
 		}
 	}
@@ -120,7 +122,7 @@ func (ak *Acks) MayLackChunks(p *peers.Peer, row *format.Row, n *history.Node) b
 // vouchingTips returns the tips of the peers whose word counts for an author's erased edits.
 func (ak *Acks) vouchingTips(author format.DeviceID, pass func(*peers.Peer) bool) (tips []format.Ref) {
 	for _, p := range ak.peers.All() {
-		if row := p.Stated.Row(author); row != nil && ak.highestHole(p, row) == 0 && pass(p) {
+		if row := p.Stated.Row(author); row != nil && ak.highestHole(p, row) == 0 && ak.counts(p) && pass(p) {
 			tips = append(tips, history.Of(ak.peers.Acknowledged(p), author)...)
 		}
 	}

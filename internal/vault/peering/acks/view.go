@@ -10,4 +10,5 @@ type View interface {
 	LocalOnlyTest() func(path string) bool
 	IsLocalOnly(path string) bool
 	UncheckedTest() func(path string) bool
+	WithoutBrowsers() View
 }

@@ -74,7 +74,7 @@ func (ls *Listener) Observe(m *mail.Mail, s *format.SignedStatement) {
 	}
 	p.Incomplete = incomplete
 	ls.traceExchange(p, s.Counter, frontier)
-	moved := !slices.Equal(frontier, p.Frontier) || s.Roster != p.Stated.Roster || s.Restored != p.Stated.Restored ||
+	moved := !slices.Equal(frontier, p.Frontier) || s.Roster != p.Stated.Roster || s.Restored != p.Stated.Restored || s.IsPersistent() != p.Stated.IsPersistent() ||
 		!slices.Equal(s.Bases, p.Stated.Bases) || !slices.Equal(s.Uses, p.Stated.Uses) || !slices.Equal(s.Holes, p.Stated.Holes)
 	if moved || ls.local.Since(p.NewsAt) > time.Hour {
 		p.News, p.NewsAt = s.Counter, ls.local.Wall

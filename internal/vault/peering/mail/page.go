@@ -14,7 +14,7 @@ var errPage = errors.New("a page that is not the one offered")
 func (gt *Gate) OpenPage(from *peers.Peer, id format.Hash, page *format.Letter) (m *Mail, err error) {
 	m = &Mail{Letter: &format.Letter{Acts: page.Acts, Revisions: page.Revisions, Pin: page.Pin}, Key: from.LinkDH, Sender: from.Member}
 	// The ID cannot be checked against a later version, and the bytes may be another's than the peer's.
-	if m.setAsideLater(); m.Later > max(from.Stated.Reads, from.Wrote) {
+	if m.setAsideLater(); m.Later > max(from.Stated.HighestRead(), from.Wrote) {
 		return nil, errPage
 	}
 	if m.ParsedActs, err = ParseRevisions(gt.local.Vault, m.Acts); err != nil {

@@ -31,6 +31,8 @@ type Drafter struct {
 
 	last  *format.SignedStatement
 	reach uint8
+	// persistent is nil outside a browser.
+	persistent func() bool
 }
 
 // New returns a replica's Drafter.
@@ -52,6 +54,9 @@ func (dr *Drafter) Draft() format.Statement {
 		Acts: uint32(dr.trust.Count()), Roster: dr.trust.Roster().Digest,
 		Bases: basis.DigestsOf(dr.checkpoints.BasesByNeed()), Uses: basis.DigestsOf(dr.checkpoints.Active()), Holes: dr.checkpoints.Holes().Digest, Reads: format.Protocol,
 		Edition: dr.editions.Serial(),
+	}
+	if dr.persistent != nil && dr.persistent() {
+		s.Reads |= format.Persistent
 	}
 	s.Beacon = uint32(dr.beacon / time.Minute)
 	for _, m := range dr.trust.Roster().Members {
@@ -96,3 +101,6 @@ func (dr *Drafter) Reach() uint8 { return dr.reach }
 
 // SetReach has later statements say how far down the ranks of servers the device has had to go.
 func (dr *Drafter) SetReach(reach uint8) { dr.reach = reach }
+
+// AskPersistent has later statements say whether the browser keeps the device's storage.
+func (dr *Drafter) AskPersistent(persistent func() bool) { dr.persistent = persistent }

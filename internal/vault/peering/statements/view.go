@@ -11,4 +11,5 @@ type View interface {
 	Last() *format.SignedStatement
 	Reach() uint8
 	SetReach(reach uint8)
+	AskPersistent(persistent func() bool)
 }

@@ -101,6 +101,8 @@ type DeviceStatus struct {
 	Release     string
 	Reads       uint8
 	Skew        time.Duration
+	// Persistent says that it is a browser whose latest statement has that promise.
+	Persistent bool
 }
 
 // Status describes the device. While unlocked it reads the records, to count conflicts.
@@ -133,7 +135,8 @@ func (rp *Reporter) DeviceStatus(m *membership.Member) DeviceStatus {
 	if p == nil {
 		return d
 	}
-	d.Release, d.Reads, d.Unopened = p.Release, p.Stated.Reads, rp.unread.LeftUnopened(p)
+	d.Release, d.Reads, d.Unopened = p.Release, p.Stated.HighestRead(), rp.unread.LeftUnopened(p)
+	d.Persistent = m.Browser != nil && p.Stated.IsPersistent()
 	d.Behind, d.Ahead = rp.local.Graph.Lead(p.Frontier), rp.local.Graph.Lag(p.Frontier)
 	if d.NotUpgraded = rp.peers.NotUpgraded(p); p.Echoed != 0 {
 		d.Heard = time.UnixMilli(p.Heard)

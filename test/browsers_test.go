@@ -1,0 +1,115 @@
+package keystead_test
+
+import (
+	"errors"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"keystead.example/keystead"
+)
+
+const appOrigin = "https://vault.example"
+
+func (w *world) self(d *device) keystead.Device { return w.deviceNamed(d, w.status(d).Device) }
+
+func (w *world) deviceNamed(d *device, name string) (found keystead.Device) {
+	for _, other := range w.status(d).Devices {
+		if other.Name == name && !other.Renewed {
+			found = other
+		}
+	}
+	return found
+}
+
+// blankBrowser returns a folder that passes for a browser's, and the switch of its persistence. host may be nil.
+func (w *world) blankBrowser(host *device) (*device, *atomic.Bool) {
+	d, persistent := w.blank(), new(atomic.Bool)
+	if d.options.Browser = (&keystead.Browser{Origin: appOrigin, Persistent: persistent.Load}); host != nil {
+		d.options.Browser.Host = w.self(host).ID
+	}
+	return d, persistent
+}
+
+func TestABrowsersWordCountsOnlyWhileItsStorageIsPersistent(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		w := newWorld(t, 1, 1)
+		laptop := w.fleet(1)[0]
+		phone, persistent := w.blankBrowser(laptop)
+		w.pair(laptop, phone, "phone")
+		seen := w.deviceNamed(laptop, "phone").Browser
+		if seen == nil || seen.Origin != appOrigin || seen.Host != "d0" || !strings.Contains(seen.Caution, "even locked") {
+			t.Fatalf("the laptop sees %+v", seen)
+		}
+		w.ok(phone.WaitSynced(w.context(phone), w.set(phone, "mail", "1")))
+		w.set(laptop, "bank", "1")
+		for _, kept := range []bool{false, true, false} {
+			persistent.Store(kept)
+			w.ok(phone.Sync(w.context(phone)))
+			err := laptop.Sync(w.context(laptop))
+			w.expect(phone, "bank", "1")
+			s := w.status(laptop)
+			record, _ := laptop.Get("bank")
+			if kept && (err != nil || s.LocalOnly != 0 || s.InBrowsersOnly != 2 || record.Sync == keystead.RecordLocalOnly) ||
+				!kept && (!errors.Is(err, keystead.ErrLocalOnly) || s.LocalOnly != 2 || s.InBrowsersOnly != 0 || record.Sync != keystead.RecordLocalOnly) ||
+				w.deviceNamed(laptop, "phone").Persistent != kept || s.NeedsBackup {
+				t.Fatalf("with persistence %v: %v, %v, %+v", kept, err, record.Sync, s)
+			}
+		}
+		nas := w.pair(laptop, w.blank(), "nas")
+		w.ok(laptop.Sync(w.context(laptop)))
+		if s := w.status(laptop); s.LocalOnly+s.InBrowsersOnly != 0 || w.deviceNamed(nas, "phone").Browser == nil {
+			t.Errorf("beside a computer: %+v", s)
+		}
+	})
+}
+
+func TestABrowsersWordDestroysNoOldStore(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		w := newWorld(t, 1, 0)
+		laptop := w.create("laptop")
+		w.set(laptop, "bank", "1")
+		w.replace(laptop)
+		laptop.Connect()
+		phone, persistent := w.blankBrowser(nil)
+		persistent.Store(true)
+		w.converge(laptop, w.pair(laptop, phone, "phone"))
+		if s := w.status(laptop); s.LocalOnly != 0 || s.OldStore == "" {
+			t.Fatalf("%d edits are local-only, and the old store is %q", s.LocalOnly, s.OldStore)
+		}
+		w.pair(laptop, w.blank(), "nas")
+		w.eventually("the old store has gone", func() bool { return w.status(laptop).OldStore == "" })
+	})
+}
+
+func TestAPurgeEndsBesideABrowserThatIsNotPersistent(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		w := newWorld(t, 1, 0)
+		laptop := w.fleet(1)[0]
+		phone, _ := w.blankBrowser(nil)
+		w.pair(laptop, phone, "phone")
+		w.set(laptop, "bank", "1")
+		w.ok(phone.Sync(w.context(phone)))
+		_, err := laptop.Purge("bank")
+		w.ok(err)
+		w.eventually("the laptop has erased it", func() bool { left, _ := laptop.ErasedFor(); return left > 0 })
+	})
+}
+
+func TestAVaultThatOnlyBrowsersHoldNeedsABackup(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		w := newWorld(t, 1, 0)
+		phone, _ := w.blankBrowser(nil)
+		var err error
+		phone.Vault, _, err = keystead.Create(w.context(phone), phone.options, w.setup("phone"))
+		w.ok(err)
+		w.ok(phone.Renew("", w.setup("").Passphrase, false))
+		if !w.status(phone).NeedsBackup || w.self(phone).Browser == nil {
+			t.Fatalf("alone, with new keys: %+v", w.status(phone))
+		}
+		phone.Connect()
+		if w.pair(phone, w.blank(), "laptop"); w.status(phone).NeedsBackup {
+			t.Error("it still needs one beside a computer")
+		}
+	})
+}
