@@ -73,7 +73,7 @@ func New(
 ) *Eraser {
 	return &Eraser{
 		local: local, findings: findings, trust: trust, peers: peers, checkpoints: checkpoints, lineage: lineage, attic: attic, timeline: timeline, basis: basis,
-		unfinished: unfinished, current: current, stock: stock, readback: readback, reader: reader, final: final, acks: acks, replica: replica,
+		unfinished: unfinished, current: current, stock: stock, readback: readback, reader: reader, final: final, acks: acks.WithAllBrowsers(), replica: replica,
 		tx: local.Tx, chunks: local.Chunks,
 	}
 }
@@ -146,8 +146,7 @@ func (er *Eraser) Ripe(k *checkpoint.Checkpoint) bool {
 		return false
 	}
 	// If this device were removed now, its checkpoint would be void, and only the edits themselves could be held.
-	acks := er.acks.WithAllBrowsers()
-	return len(er.peers.All()) == 0 || !acks.AloneUnder(k) && !acks.AloneWithOthersUnder(k) && !acks.AloneWithSealUnder(k) && !er.checkpoints.AloneWithMadeUp()
+	return len(er.peers.All()) == 0 || !er.acks.AloneUnder(k) && !er.acks.AloneWithOthersUnder(k) && !er.acks.AloneWithSealUnder(k) && !er.checkpoints.AloneWithMadeUp()
 }
 
 // EraseTo moves to the attic what a checkpoint stands for, and the checkpoints that it supersedes.
