@@ -24,7 +24,7 @@ func TestAnEarlierListRanksAsBefore(t *testing.T) {
 			listed = append(listed, wire.Server{Key: s.Key, Operator: name})
 		}
 		secret := [32]byte{byte(seed)}
-		want := serverlist.Rank(secret, listed, len(pool))
+		want := (&serverlist.List{Mailboxes: listed}).Rank(secret, wire.Mailbox, len(pool))
 		for _, role := range []Role{Mailbox, Relay} {
 			got := Chosen(pool, role)(Keyed(secret), len(pool))
 			if !slices.EqualFunc(got, want, func(i int, s wire.Server) bool { return pool[i].Key == s.Key }) {

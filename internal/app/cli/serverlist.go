@@ -119,8 +119,8 @@ func (a *app) previewServers(servers []byte) (keystead.ServerChange, error) {
 // publisher's key. A false list can watch and withhold, but cannot read or change the vault.
 func (a *app) fetchServers(address string) ([]byte, error) {
 	u, err := url.Parse(address)
-	if err != nil || u.Scheme != "https" || u.Hostname() == "" || u.User != nil {
-		return nil, exit.WithHint(exit.Usagef("a server list's address must be https://, with no password"), "download the list yourself, and give the file")
+	if err != nil || u.Scheme != "https" && (u.Scheme != "http" || u.Fragment == "") || u.Hostname() == "" || u.User != nil {
+		return nil, exit.WithHint(exit.Usagef("a server list's address must be https://, with no password; http:// needs the publisher's key after a #"), "download the list yourself, and give the file")
 	}
 	var pinned serverlist.List
 	if strings.Contains(address, "#") {

@@ -151,6 +151,9 @@ func (m *Manager) checkServer(ctx context.Context, path wire.Path, said trouble,
 	}
 	*datagrams = m.tryDatagrams(ctx, path, conn)
 	check.OK, check.Detail = true, fmt.Sprintf("answers in %v with the listed key", conn.RTT.Round(10*time.Microsecond))
+	if conn.Via != path.Server.Addr {
+		check.Detail += ", at " + conn.Via
+	}
 	if conn.Proxied {
 		check.Detail += ", through the proxy"
 	}

@@ -110,15 +110,19 @@ func (r *route) run(ctx context.Context) {
 func (r *route) serve(ctx context.Context, s *session) error {
 	m := r.m
 	relay := &direct.Relay{Proxied: s.conn.Proxied, Send: s.send}
-	if !strings.Contains(r.path.Server.Addr, "://") {
-		relay.Reflector = r.path.Server.Addr
+	if !strings.Contains(s.conn.Via, "://") {
+		relay.Reflector = s.conn.Via
 	}
 	r.keepOpen(s)
 	ticket := s.conn.Ticket(r.path.Channel)
 	r.report(func(c *courier.Courier, l *line) {
 		r.relay = relay
 		m.lend(l)
-		c.Welcomed(r.path, s.conn.Welcome, ticket, s.conn.Addr())
+		addr := s.conn.Addr()
+		if pass := m.passes.Find(r.path); pass != nil && !s.conn.IsDirect() {
+			addr = pass.Addr // Datagrams still go to the server itself.
+		}
+		c.Welcomed(r.path, s.conn.Welcome, ticket, addr)
 	})
 	return s.receive(ctx, func(message wire.Message) {
 		if signal := m.signalIn(message); signal != nil && r.path.Role == wire.Relay {

@@ -43,7 +43,8 @@ func (m *Manager) takesDatagrams(server wire.Server) bool {
 func (m *Manager) dialUDP(ctx context.Context, server wire.Server, addr netip.AddrPort) (net.Conn, error) {
 	switch {
 	case m.config.DialUDP != nil:
-		return m.config.DialUDP(ctx, "udp", server.Addr)
+		plain, _ := server.Addrs() // It has one, or it would take no datagrams.
+		return m.config.DialUDP(ctx, "udp", plain[0])
 	case !addr.IsValid():
 		return nil, errNoAddress
 	}

@@ -51,7 +51,7 @@ func Fetch(ctx context.Context, via http.RoundTripper, url, validator string) (*
 
 func staySecure(next *http.Request, earlier []*http.Request) error {
 	const maxRedirects = 3
-	if next.URL.Scheme != "https" || len(earlier) > maxRedirects {
+	if next.URL.Scheme != "https" && earlier[len(earlier)-1].URL.Scheme == "https" || len(earlier) > maxRedirects {
 		return errors.New("the publisher redirects too often, or away from https")
 	}
 	return nil

@@ -15,6 +15,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"keystead.example/keystead/internal/proto/datagram"
@@ -40,7 +41,8 @@ type Dialer struct {
 	// Pace, if set, is given each TCP connection to make, once the name has been looked up.
 	Pace func(ctx context.Context, connect func(context.Context) (net.Conn, error)) (net.Conn, error)
 
-	lookUp func(context.Context, string) ([]netip.AddrPort, error) // in place of LookUp, for tests
+	answered *atomic.Bool                                            // set once a TCP connection is made
+	lookUp   func(context.Context, string) ([]netip.AddrPort, error) // in place of LookUp, for tests
 }
 
 // Stage is a step of making a connection.
@@ -96,6 +98,7 @@ type Conn struct {
 	*tls.Conn
 	Welcome *wire.Welcome // nil until AwaitWelcome has succeeded
 	RTT     time.Duration // of the TLS handshake
+	Via     string        // the listed address that answered
 	Proxied bool
 	cork    *cork
 	counted countedConn
@@ -111,6 +114,9 @@ func (c *Conn) Addr() netip.AddrPort {
 	tcp, _ := c.socket.RemoteAddr().(*net.TCPAddr)
 	return netip.AddrPortFrom(tcp.AddrPort().Addr().Unmap(), tcp.AddrPort().Port())
 }
+
+// IsDirect reports whether neither a proxy nor a web server stands between the socket and the server.
+func (c *Conn) IsDirect() bool { return !c.Proxied && !strings.Contains(c.Via, "://") }
 
 // Ticket returns the ticket that came with the Welcome, or nil.
 func (c *Conn) Ticket(channel wire.Name) *datagram.Ticket {
@@ -151,11 +157,9 @@ func Hello(server wire.Server, channel wire.Name) *wire.Hello {
 	return &wire.Hello{Version: wire.Version, Channel: channel, Token: server.Token}
 }
 
-// Open dials a server and checks its key. The caller then writes Hello, and
-// whatever else is ready, which leaves with the end of the handshake. Its errors
-// are of type *Error.
-func (d Dialer) Open(ctx context.Context, server wire.Server) (*Conn, error) {
-	target, wsURL, err := endpoint(server.Addr)
+// openAt is Open for one of a server's addresses.
+func (d Dialer) openAt(ctx context.Context, addr string, key wire.Key) (*Conn, error) {
+	target, wsURL, err := endpoint(addr)
 	if err != nil {
 		return nil, &Error{StageTCP, err}
 	}
@@ -164,6 +168,7 @@ func (d Dialer) Open(ctx context.Context, server wire.Server) (*Conn, error) {
 	if err != nil {
 		return nil, &Error{StageProxy, err}
 	}
+	d.AsksTicket = d.AsksTicket && wsURL == nil && proxy == nil // The socket's other end takes no datagrams.
 	stage, first := StageTCP, target
 	if proxy != nil {
 		stage, first = StageProxy, hostPort(proxy)
@@ -177,10 +182,10 @@ func (d Dialer) Open(ctx context.Context, server wire.Server) (*Conn, error) {
 		if err != nil {
 			return nil, &Error{stage, err}
 		}
-		return &Conn{Proxied: proxy != nil, socket: socket}, nil
+		return &Conn{Via: addr, Proxied: proxy != nil, socket: socket}, nil
 	}
 	secure := func(ctx context.Context, c *Conn) (*Conn, error) {
-		if err := d.secure(ctx, c, server.Key, proxy, target, wsURL); err != nil {
+		if err := d.secure(ctx, c, key, proxy, target, wsURL); err != nil {
 			return nil, err
 		}
 		return c, nil
@@ -201,7 +206,7 @@ func (d Dialer) Open(ctx context.Context, server wire.Server) (*Conn, error) {
 			return secure(ctx, next)
 		})
 	}
-	return firstOf(ctx, attempts, d.handshakeTurn(), func(c *Conn) { _ = c.Close() })
+	return firstOf(ctx, attempts, each(d.handshakeTurn()), func(c *Conn) { _ = c.Close() })
 }
 
 // handshakeTurn returns how long a handshake has to itself. Only a first dial is hasty, and a crowd's are spread.
@@ -261,11 +266,16 @@ func (d Dialer) addresses(ctx context.Context, hostPort string) ([]netip.AddrPor
 }
 
 func (d Dialer) reach(ctx context.Context, hostPort string, addrs []netip.AddrPort) (net.Conn, error) {
-	connect := func(ctx context.Context) (net.Conn, error) {
+	connect := func(ctx context.Context) (conn net.Conn, err error) {
 		if d.Dial != nil {
-			return d.Dial(ctx, "tcp", hostPort)
+			conn, err = d.Dial(ctx, "tcp", hostPort)
+		} else {
+			conn, err = dialAny(ctx, addrs)
 		}
-		return dialAny(ctx, addrs)
+		if err == nil && d.answered != nil {
+			d.answered.Store(true)
+		}
+		return conn, err
 	}
 	if d.Pace != nil {
 		return d.Pace(ctx, connect)

@@ -55,7 +55,7 @@ func askNeighbours(ctx context.Context, host string) ([]netip.Addr, error) {
 	return firstOf(ctx, []func(context.Context) ([]netip.Addr, error){
 		func(ctx context.Context) ([]netip.Addr, error) { return askGroup(ctx, "udp4", packet, host) },
 		func(ctx context.Context) ([]netip.Addr, error) { return askGroup(ctx, "udp6", packet, host) },
-	}, nextAddrAfter, func([]netip.Addr) {})
+	}, each(nextAddrAfter), func([]netip.Addr) {})
 }
 
 func askGroup(ctx context.Context, network string, query []byte, host string) ([]netip.Addr, error) {

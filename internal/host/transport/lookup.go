@@ -36,7 +36,7 @@ func LookUp(ctx context.Context, hostPort string) ([]netip.AddrPort, error) {
 	if IsLocalName(host) {
 		sources = append(sources, func(ctx context.Context) ([]netip.Addr, error) { return askNeighbours(ctx, host) })
 	}
-	ips, err := firstOf(ctx, sources, nextAddrAfter, func([]netip.Addr) {})
+	ips, err := firstOf(ctx, sources, each(nextAddrAfter), func([]netip.Addr) {})
 	var families [2][]netip.AddrPort
 	for _, ip := range ips {
 		family := 0
@@ -62,12 +62,17 @@ func dialAny(ctx context.Context, addrs []netip.AddrPort) (net.Conn, error) {
 	for _, addr := range addrs {
 		dials = append(dials, func(ctx context.Context) (net.Conn, error) { return NetDialer().DialContext(ctx, "tcp", addr.String()) })
 	}
-	return firstOf(ctx, dials, nextAddrAfter, func(c net.Conn) { _ = c.Close() })
+	return firstOf(ctx, dials, each(nextAddrAfter), func(c net.Conn) { _ = c.Close() })
 }
 
-// firstOf starts each attempt when the one before has failed or had its turn. It returns the first
+// each gives all attempts the same turn.
+func each(turn time.Duration) func(int) time.Duration {
+	return func(int) time.Duration { return turn }
+}
+
+// firstOf starts each attempt when the one before has failed or had its turn, which may grow meanwhile. It returns the first
 // success or else the first error, and gives later successes to discard.
-func firstOf[T any](ctx context.Context, attempts []func(context.Context) (T, error), turn time.Duration, discard func(T)) (none T, err error) {
+func firstOf[T any](ctx context.Context, attempts []func(context.Context) (T, error), turn func(attempt int) time.Duration, discard func(T)) (none T, err error) {
 	if len(attempts) == 1 {
 		return attempts[0](ctx)
 	}
@@ -79,11 +84,11 @@ func firstOf[T any](ctx context.Context, attempts []func(context.Context) (T, er
 	defer cancel()
 	results, over := make(chan result), make(chan struct{})
 	defer close(over)
-	for started, failed := 0, 0; failed < len(attempts); {
-		var next <-chan time.Time
-		if started < len(attempts) {
+	var began time.Time
+	for started, failed, waiting := 0, 0, false; failed < len(attempts); {
+		if started < len(attempts) && !waiting {
 			attempt := attempts[started]
-			started, next = started+1, time.After(turn)
+			started, began = started+1, time.Now()
 			go func() {
 				value, err := attempt(ctx)
 				select {
@@ -95,13 +100,18 @@ func firstOf[T any](ctx context.Context, attempts []func(context.Context) (T, er
 				}
 			}()
 		}
+		var next <-chan time.Time
+		if started < len(attempts) {
+			next = time.After(turn(started-1) - time.Since(began))
+		}
 		select {
 		case <-next:
+			waiting = time.Since(began) < turn(started-1)
 		case r := <-results:
 			if r.err == nil {
 				return r.value, nil
 			}
-			failed, err = failed+1, cmp.Or(err, r.err)
+			failed, err, waiting = failed+1, cmp.Or(err, r.err), false
 		}
 	}
 	return none, err

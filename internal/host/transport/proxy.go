@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 
 	"golang.org/x/net/http/httpproxy"
@@ -50,10 +51,13 @@ func (d Dialer) proxyFor(target string) (*url.URL, error) {
 	return proxy, nil
 }
 
-// ReachesDirectly reports whether neither a proxy nor a web server stands between this device and a server.
+// ReachesDirectly reports whether neither a proxy nor a web server stands between this device and one of a server's addresses.
 func (d Dialer) ReachesDirectly(server wire.Server) bool {
-	proxy, err := d.proxyFor(server.Addr)
-	return !strings.Contains(server.Addr, "://") && proxy == nil && err == nil
+	plain, _ := server.Addrs()
+	return hasSockets && slices.ContainsFunc(plain, func(addr string) bool {
+		proxy, err := d.proxyFor(addr)
+		return proxy == nil && err == nil
+	})
 }
 
 // proxySetting returns the variable that names the proxy, and its value. As in curl, the one for https goes first.

@@ -23,13 +23,11 @@ const (
 	maxBuffered, bufferedPoll = 128 << 10, 5 * time.Millisecond
 )
 
+const hasSockets = false
+
 // onPlatform has the dialer open a server's WebSocket.
 func (d Dialer) onPlatform(address *url.URL) Dialer {
-	d.AsksTicket = false
 	d.Dial = func(ctx context.Context, _, _ string) (net.Conn, error) {
-		if address == nil {
-			return nil, errors.New("a browser can reach only a server with a ws:// or wss:// address")
-		}
 		return dialWebSocket(ctx, address.String())
 	}
 	return d

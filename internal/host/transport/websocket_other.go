@@ -13,6 +13,8 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 )
 
+const hasSockets = true
+
 // onPlatform leaves a dialer as it is.
 func (d Dialer) onPlatform(*url.URL) Dialer { return d }
 

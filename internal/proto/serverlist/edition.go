@@ -35,7 +35,7 @@ func handoverText(from, to wire.Key) []byte {
 
 // HandOver records that the holder of old passes the list on to the key next, which must sign it from now on.
 func (l *List) HandOver(old ed25519.PrivateKey, next wire.Key) {
-	from := wire.Key(old[ed25519.SeedSize:])
+	from := publicHalf(old)
 	l.Succession = append(l.Succession, Handover{from, [64]byte(ed25519.Sign(old, handoverText(from, next)))})
 }
 
@@ -81,8 +81,11 @@ func (l *List) MayFollow(old *List) error {
 	if err := l.MayReplace(old); err != nil {
 		return err
 	}
-	if l.Serial == old.Serial && l.Publisher == old.Publisher {
+	if l.Edition() == old.Edition() && l.Publisher == old.Publisher {
 		return ErrOlder
+	}
+	if err := l.Understood(); err != nil {
+		return err
 	}
 	if len(l.staying(l.Relays))+len(l.staying(l.Mailboxes)) == 0 {
 		return ErrEmpty
@@ -93,7 +96,7 @@ func (l *List) MayFollow(old *List) error {
 // InService returns the list without the servers that are retiring. It is not signed.
 // Retiring mailboxes stay if there is no other, or devices that are never online together could not sync.
 func (l *List) InService() *List {
-	serving := &List{Serial: l.Serial, Relays: l.staying(l.Relays), Mailboxes: l.staying(l.Mailboxes)}
+	serving := l.Without(wire.Relay, l.isRetiring).Without(wire.Mailbox, l.isRetiring)
 	if len(serving.Mailboxes) == 0 {
 		serving.Mailboxes = slices.Clone(l.Mailboxes)
 	}
@@ -101,55 +104,23 @@ func (l *List) InService() *List {
 }
 
 func (l *List) staying(servers []wire.Server) []wire.Server {
-	return slices.DeleteFunc(slices.Clone(servers), func(s wire.Server) bool { return slices.Contains(l.Retiring, s.Key) })
+	return slices.DeleteFunc(slices.Clone(servers), l.isRetiring)
 }
 
-// needsVersion2 reports whether the list has anything that version 1 could not say.
-func (l *List) needsVersion2() bool {
-	return l.URL != "" || l.Refresh != 0 || len(l.Retiring) > 0 || l.Succession != nil
+func (l *List) isRetiring(s wire.Server) bool { return slices.Contains(l.Retiring, s.Key) }
+
+var errURL = fmt.Errorf("url must be an https:// address of at most %d bytes, with no password", maxText)
+
+// validURL takes http:// only if mayBePlain. An edition proves itself, but its tokens are secrets.
+func validURL(text string, mayBePlain bool) bool {
+	u, err := url.Parse(text)
+	return err == nil && (u.Scheme == "https" || mayBePlain && u.Scheme == "http") && u.Hostname() != "" && u.User == nil && len(text) <= maxText
 }
 
-type handoverEntry struct {
-	Key       string `json:"key"`
-	Signature string `json:"signature"`
-}
-
-// readEdition reads the fields that version 2 added.
-func (l *List) readEdition(f *file, text source) error {
-	if l.URL = f.URL; f.URL != "" {
-		u, err := url.Parse(f.URL)
-		if err != nil || u.Scheme != "https" || u.Hostname() == "" || u.User != nil || len(f.URL) > maxText {
-			return text.errorIn(fmt.Errorf("url must be an https:// address of at most %d bytes, with no password", maxText), "url")
-		}
+func parseRefresh(text string) (time.Duration, error) {
+	refresh, err := time.ParseDuration(text)
+	if err != nil || refresh < MinRefresh || refresh > MaxRefresh {
+		return 0, errors.New(`refresh must be a time from "1m" to "168h"`)
 	}
-	if f.Refresh != "" {
-		var err error
-		if l.Refresh, err = time.ParseDuration(f.Refresh); err != nil || l.Refresh < MinRefresh || l.Refresh > MaxRefresh {
-			return text.errorIn(errors.New(`refresh must be a time from "1m" to "168h"`), "refresh")
-		}
-	}
-	if len(f.Succession) > maxSuccession {
-		return text.errorIn(fmt.Errorf("more than %d earlier keys", maxSuccession), "succession")
-	}
-	for _, e := range f.Succession {
-		var h Handover
-		var err error
-		if h.Key, err = ParseKey(e.Key); err == nil {
-			err = decodeHex(h.Signature[:], e.Signature)
-		}
-		if err != nil {
-			return text.errorIn(fmt.Errorf("an earlier key or its signature: %w", err), "succession")
-		}
-		l.Succession = append(l.Succession, h)
-	}
-	servers := slices.Concat(l.Relays, l.Mailboxes)
-	for i, e := range slices.Concat(f.Relays, f.Mailboxes) {
-		if e.Retiring {
-			l.Retiring = append(l.Retiring, servers[i].Key)
-		}
-	}
-	if l.needsVersion2() && f.Version < 2 {
-		return text.errorIn(errors.New(`url, refresh, retiring and succession need "version": 2`), "version")
-	}
-	return nil
+	return refresh, nil
 }

@@ -24,7 +24,7 @@ type entry struct {
 }
 
 // Entry returns a server's line for the list, without a newline.
-func Entry(s wire.Server) string { return string(marshal(entryOf(s, false))) }
+func Entry(s wire.Server) string { return Listing{Server: s}.Line() }
 
 func entryOf(s wire.Server, retiring bool) entry {
 	return entry{s.Addr, hex.EncodeToString(s.Key[:]), s.Operator, s.Token, retiring}
@@ -35,21 +35,15 @@ func marshal(v any) []byte {
 	e := json.NewEncoder(&b)
 	e.SetEscapeHTML(false) // That would make a token up to six times as long.
 	if err := e.Encode(v); err != nil {
-		panic(err) // strings always encode
+		panic(err) // plain values always encode
 	}
 	return bytes.TrimSpace(b.Bytes())
 }
 
 // ParseEntry reads a line that Entry wrote.
 func ParseEntry(line string) (wire.Server, error) {
-	var e entry
-	if err := json.Unmarshal([]byte(strings.TrimPrefix(line, byteOrderMark)), &e); err != nil {
-		if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
-			err = errors.New(expected(mismatch))
-		}
-		return wire.Server{}, fmt.Errorf("not a server's line: %w", err)
-	}
-	return e.server()
+	e, err := ParseListing(line)
+	return e.Server, err
 }
 
 // ParseKey reads a server's or publisher's key, written in hexadecimal.
@@ -82,14 +76,21 @@ func (e entry) server() (wire.Server, error) {
 			return wire.Server{}, errors.New("addr, operator and token must be printable")
 		}
 	}
-	if !validAddr(e.Addr) {
-		return wire.Server{}, fmt.Errorf("addr %q is neither host:port nor a ws:// or wss:// URL", e.Addr)
+	if err := checkAddr(e.Addr); err != nil {
+		return wire.Server{}, err
 	}
 	key, err := ParseKey(e.Key)
 	if err != nil {
 		return wire.Server{}, fmt.Errorf("key %w", err)
 	}
 	return wire.Server{Addr: e.Addr, Key: key, Operator: e.Operator, Token: e.Token}, nil
+}
+
+func checkAddr(addr string) error {
+	if !validAddr(addr) {
+		return fmt.Errorf("addr %q is neither host:port nor a ws:// or wss:// URL", addr)
+	}
+	return nil
 }
 
 func validAddr(addr string) bool {

@@ -4,28 +4,26 @@ package serverlist
 
 import (
 	"bytes"
-	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
+	"maps"
 	"slices"
-	"strconv"
 	"time"
 
 	"keystead.example/keystead/internal/proto/wire"
 )
 
-// Version is the latest version of the file format. A list that needs nothing of it is written as version 1.
-const Version = 2
+// Version is the latest version of the file format. A list is written in the lowest that can say it.
+const Version = 3
 
 // Limits of a list. It is stored in the vault's history, so it must stay small.
 const (
-	MaxSize    = 512 << 10
+	MaxSize    = 1 << 20
 	MaxServers = 2000 // relays and mailboxes together
 	maxText    = 255  // an address, operator or token
-	// MaxWritten bounds a list in a vault. Earlier releases added spaces to one that had MaxSize, and this is the most that they could sign.
-	MaxWritten = 640 << 10
+	// MaxEarlierSize bounds a file of version 1 or 2, and MaxWritten such a list in a vault, to which earlier releases added spaces.
+	MaxEarlierSize, MaxWritten = 512 << 10, 640 << 10
 )
 
 // byteOrderMark starts the files of some Windows programs.
@@ -46,44 +44,74 @@ type List struct {
 	Retiring []wire.Key
 	// Succession leads from the publisher's first key to Publisher.
 	Succession []Handover
+
+	// Version is 3 if the list is of that version whatever it says, and otherwise 0.
+	Version int
+	// Charter is nil unless it names the key that signs editions.
+	Charter *Charter
+	// Require names features that a reader must have, because they change which servers a vault uses or counts.
+	Require []string
+	Unknown Unknown
+
+	traits map[post]Traits
+}
+
+// Clone returns a copy whose servers, and their traits, can be changed.
+func (l *List) Clone() *List {
+	c := *l
+	c.Relays, c.Mailboxes, c.Retiring, c.traits = slices.Clone(l.Relays), slices.Clone(l.Mailboxes), slices.Clone(l.Retiring), maps.Clone(l.traits)
+	return &c
 }
 
 // SerialAt returns the serial for an edition made at t.
 func SerialAt(t time.Time) uint64 { return uint64(max(t.UnixMilli(), 0)) }
 
-type file struct {
-	Version   int     `json:"version"`
-	Serial    uint64  `json:"serial"`
-	Publisher string  `json:"publisher"`
-	Signature string  `json:"signature"`
-	Relays    []entry `json:"relays"`
-	Mailboxes []entry `json:"mailboxes"`
-
-	URL        string          `json:"url"`
-	Refresh    string          `json:"refresh"`
-	Succession []handoverEntry `json:"succession"`
-}
-
 // Parse reads a list and, if it names a publisher, verifies the signature.
 func Parse(data []byte) (*List, error) {
-	l, err := parseSigned(data, MaxSize)
-	// Marshal adds defaults, and spells out what is not UTF-8.
-	if err == nil && len(data) > MaxSize/4 && len(l.Marshal()) > MaxSize {
-		return nil, fmt.Errorf("server list: larger than %d KiB once its defaults are filled in", MaxSize>>10)
+	l, err := parseSigned(data, MaxEarlierSize)
+	if err != nil {
+		return nil, err
 	}
-	return l, err
+	// Marshal adds defaults, and spells out what is not UTF-8.
+	if limit := l.sizeLimit(); len(data) > limit/4 && len(l.Marshal()) > limit {
+		return nil, fmt.Errorf("server list: larger than %d KiB once its defaults are filled in", limit>>10)
+	}
+	if len(data) > maxPacked/4 && l.needsVersion3() && len(l.Pack()) > maxPacked {
+		return nil, fmt.Errorf("server list: larger than %d KiB when compressed", maxPacked>>10)
+	}
+	if err := l.Understood(); err != nil {
+		return nil, fmt.Errorf("server list: %w", err)
+	}
+	return l, nil
 }
 
-// ParseWritten is Parse for what Marshal has returned, in this release or an earlier one.
-func ParseWritten(data []byte) (*List, error) { return parseSigned(data, MaxWritten) }
+func (l *List) sizeLimit() int {
+	if l.needsVersion3() {
+		return MaxSize
+	}
+	return MaxEarlierSize
+}
 
-func parseSigned(data []byte, limit int) (*List, error) {
-	l, err := parse(data, limit)
+// Understood says which feature a list requires that this release lacks. It has none of those yet.
+func (l *List) Understood() error {
+	if len(l.Require) > 0 {
+		return fmt.Errorf("it requires %q, which needs a newer keystead", l.Require[0])
+	}
+	return nil
+}
+
+func parseSigned(data []byte, earlierLimit int) (*List, error) {
+	l, err := parse(data, earlierLimit)
 	if err != nil {
 		return nil, fmt.Errorf("server list: %w", err)
 	}
 	if l.Signed() && !l.verify() {
 		return nil, ErrSignature
+	}
+	if l.Charter != nil {
+		if err := l.verifyCharter(); err != nil {
+			return nil, err
+		}
 	}
 	return l, nil
 }
@@ -91,7 +119,7 @@ func parseSigned(data []byte, limit int) (*List, error) {
 // ParseDraft reads a list that is about to be signed, dropping any earlier
 // publisher and signature, which an edit will have broken.
 func ParseDraft(data []byte) (*List, error) {
-	l, err := parse(data, MaxSize)
+	l, err := parse(data, MaxEarlierSize)
 	if err != nil {
 		return nil, fmt.Errorf("server list: %w", err)
 	}
@@ -99,114 +127,37 @@ func ParseDraft(data []byte) (*List, error) {
 	return l, nil
 }
 
-func parse(data []byte, limit int) (*List, error) {
-	if len(data) > limit {
-		return nil, fmt.Errorf("larger than %d KiB", limit>>10)
+func parse(data []byte, earlierLimit int) (*List, error) {
+	if len(data) > MaxSize {
+		return nil, fmt.Errorf("larger than %d KiB", MaxSize>>10)
 	}
 	if bytes.HasPrefix(data, []byte{0xff, 0xfe}) || bytes.HasPrefix(data, []byte{0xfe, 0xff}) {
 		return nil, errors.New("the file is in UTF-16; save it as UTF-8")
 	}
-	data = bytes.TrimPrefix(data, []byte(byteOrderMark))
-	text := source(data)
-	var f file
-	dec := json.NewDecoder(bytes.NewReader(data))
-	dec.DisallowUnknownFields()
-	err := dec.Decode(&f)
-	switch {
-	case f.Version > Version: // before err, since a newer version may add fields
-		return nil, fmt.Errorf("version %d needs a newer keystead", f.Version)
-	case err != nil:
-		return nil, text.explain(err)
-	case f.Version < 1:
-		return nil, text.errorIn(errors.New(`needs "version": 1`), "version")
-	case len(f.Relays)+len(f.Mailboxes) > MaxServers:
-		return nil, fmt.Errorf("more than %d servers", MaxServers)
-	}
-	if _, err := dec.Token(); !errors.Is(err, io.EOF) {
-		return nil, text.errorAt(dec.InputOffset(), errors.New("unexpected text after the list"))
-	}
-	l := &List{Serial: f.Serial}
-	if f.Publisher != "" || f.Signature != "" {
-		if l.Publisher, err = ParseKey(f.Publisher); err != nil {
-			return nil, text.errorIn(fmt.Errorf("publisher: %w", err), "publisher")
-		}
-		if err := decodeHex(l.Signature[:], f.Signature); err != nil {
-			return nil, text.errorIn(fmt.Errorf("signature: %w", err), "signature")
-		}
-	}
-	if l.Relays, err = text.servers("relays", wire.Relay, f.Relays); err != nil {
-		return nil, err
-	}
-	if l.Mailboxes, err = text.servers("mailboxes", wire.Mailbox, f.Mailboxes); err != nil {
-		return nil, err
-	}
-	return l, l.readEdition(&f, text)
+	return parseText(bytes.TrimPrefix(data, []byte(byteOrderMark)), earlierLimit)
 }
 
-func (s source) servers(field string, role wire.Role, entries []entry) ([]wire.Server, error) {
-	if len(entries) == 0 {
-		return nil, nil
-	}
-	out := make([]wire.Server, len(entries))
-	seen := make(map[wire.Key]int, len(entries))
-	for i, e := range entries {
-		server, err := e.server()
-		if err != nil {
-			return nil, s.errorIn(fmt.Errorf("%s %d: %w", role, i+1, err), field, strconv.Itoa(i))
-		}
-		if first, dup := seen[server.Key]; dup {
-			return nil, s.errorIn(fmt.Errorf("%s %d has the same key as %s %d", role, i+1, role, first), field, strconv.Itoa(i))
-		}
-		out[i], seen[server.Key] = server, i+1
-	}
-	return out, nil
-}
-
-// Marshal returns the list as a file, one server to a line. If that would pass MaxSize, it leaves out all spaces.
+// Marshal returns the list as a file, one server to a line. If that would pass its limit, it leaves out all spaces.
 func (l *List) Marshal() []byte {
-	lines := l.lines()
+	lines := l.earlierLines
+	if l.needsVersion3() {
+		lines = l.currentLines
+	}
+	text := lines()
 	var compact bytes.Buffer
-	if len(lines) <= MaxSize || json.Compact(&compact, lines) != nil {
-		return lines
+	if len(text) <= l.sizeLimit() || json.Compact(&compact, text) != nil {
+		return text
 	}
 	return compact.Bytes()
 }
 
-func (l *List) lines() []byte {
-	version := 1
-	if l.needsVersion2() {
-		version = 2
-	}
-	b := fmt.Appendf(nil, "{\n  \"version\": %d,\n  \"serial\": %d,\n", version, l.Serial)
-	if l.URL != "" {
-		b = fmt.Appendf(b, "  \"url\": %s,\n", marshal(l.URL))
-	}
-	if l.Refresh != 0 {
-		b = fmt.Appendf(b, "  \"refresh\": \"%v\",\n", l.Refresh)
-	}
-	if l.Succession != nil {
-		var entries []handoverEntry
-		for _, h := range l.Succession {
-			entries = append(entries, handoverEntry{hex.EncodeToString(h.Key[:]), hex.EncodeToString(h.Signature[:])})
+// appendRoles ends a file with its servers.
+func appendRoles(b []byte, lines func(wire.Role) [][]byte) []byte {
+	array := func(role wire.Role) []byte {
+		if all := lines(role); all != nil {
+			return fmt.Appendf(nil, "[\n    %s\n  ]", bytes.Join(all, []byte(",\n    ")))
 		}
-		b = fmt.Appendf(b, "  \"succession\": %s,\n", marshal(entries))
+		return []byte("[]")
 	}
-	if l.Signed() {
-		b = fmt.Appendf(b, "  \"publisher\": \"%x\",\n  \"signature\": \"%x\",\n", l.Publisher, l.Signature)
-	}
-	b = l.appendServers(append(b, `  "relays": `...), l.Relays)
-	b = l.appendServers(append(b, ",\n  \"mailboxes\": "...), l.Mailboxes)
-	return append(b, "\n}\n"...)
-}
-
-func (l *List) appendServers(b []byte, servers []wire.Server) []byte {
-	if len(servers) == 0 {
-		return append(b, "[]"...)
-	}
-	separator := "[\n    "
-	for _, s := range servers {
-		b = append(append(b, separator...), marshal(entryOf(s, slices.Contains(l.Retiring, s.Key)))...)
-		separator = ",\n    "
-	}
-	return append(b, "\n  ]"...)
+	return fmt.Appendf(b, "  \"relays\": %s,\n  \"mailboxes\": %s\n}\n", array(wire.Relay), array(wire.Mailbox))
 }

@@ -90,10 +90,10 @@ func TestBadLists(t *testing.T) {
 	for text, want := range map[string]string{
 		``:                            "not a valid list",
 		`{}`:                          `needs "version"`,
-		`{"later":1,"version":3}`:     "newer keystead",
+		`{"later":1,"version":4}`:     "newer keystead",
 		`{"version":1,"relay":[]}`:    `unknown field "relay"`,
 		`{"version":1} x`:             "after the list",
-		strings.Repeat(" ", 1<<20):    "larger than",
+		strings.Repeat(" ", 1<<21):    "larger than",
 		`{"version":1,"signature":1}`: "not a valid list",
 
 		`{"version":1,"signature":"00"}`:                                    "publisher",
@@ -109,14 +109,18 @@ func TestBadLists(t *testing.T) {
 	}
 }
 
+func rankRelays(secret [32]byte, servers []wire.Server, depth int) []wire.Server {
+	return (&List{Relays: servers}).Rank(secret, wire.Relay, depth)
+}
+
 func TestRankProperties(t *testing.T) {
 	property.Check(t, func(t *rapid.T) {
 		operators := rapid.IntRange(1, 8).Draw(t, "operators")
 		servers := fleet(rapid.IntRange(operators, 30).Draw(t, "n"), operators)
 		secret := sha256.Sum256(rapid.SliceOf(rapid.Byte()).Draw(t, "secret"))
-		all := Rank(secret, servers, 100)
+		all := rankRelays(secret, servers, 100)
 		depth := rapid.IntRange(0, len(servers)).Draw(t, "depth")
-		if got := Rank(secret, rapid.Permutation(servers).Draw(t, "order"), depth); !slices.Equal(got, all[:depth]) {
+		if got := rankRelays(secret, rapid.Permutation(servers).Draw(t, "order"), depth); !slices.Equal(got, all[:depth]) {
 			t.Fatal("the rank depends on depth or on the list's order")
 		}
 		seen := map[string]bool{}
@@ -126,7 +130,7 @@ func TestRankProperties(t *testing.T) {
 		if len(seen) != operators {
 			t.Fatal("an operator was used twice before another was used")
 		}
-		if got := Rank(secret, all[:len(all)-1], 100); !slices.Equal(got, all[:len(all)-1]) {
+		if got := rankRelays(secret, all[:len(all)-1], 100); !slices.Equal(got, all[:len(all)-1]) {
 			t.Fatal("dropping an unused server moved the vault")
 		}
 	})
@@ -135,7 +139,7 @@ func TestRankProperties(t *testing.T) {
 func TestRankSpreadsLoad(t *testing.T) {
 	servers, load := fleet(20, 5), map[wire.Key]int{}
 	for i := range 5000 {
-		for _, s := range Rank(sha256.Sum256(fmt.Append(nil, i)), servers, 2) {
+		for _, s := range rankRelays(sha256.Sum256(fmt.Append(nil, i)), servers, 2) {
 			load[s.Key]++
 		}
 	}
@@ -167,8 +171,8 @@ func BenchmarkParseAndRank(b *testing.B) {
 		if err != nil {
 			b.Fatal(err)
 		}
-		Rank([32]byte{1}, l.Relays, 6)
-		Rank([32]byte{1}, l.Mailboxes, 6)
+		l.Rank([32]byte{1}, wire.Relay, 6)
+		l.Rank([32]byte{1}, wire.Mailbox, 6)
 	}
 }
 

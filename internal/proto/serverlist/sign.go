@@ -3,10 +3,8 @@ package serverlist
 import (
 	"bytes"
 	"crypto/ed25519"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"keystead.example/keystead/internal/proto/wire"
@@ -22,47 +20,28 @@ var (
 // Signed reports whether the list names a publisher.
 func (l *List) Signed() bool { return l.Publisher != wire.Key{} }
 
-// Sign makes the list a new edition by key's owner, with a serial from now.
+// Sign makes the list a new edition by key's owner, with a serial from now. Under a charter key must be the keeper's.
 func (l *List) Sign(key ed25519.PrivateKey, now time.Time) {
-	l.Publisher = wire.Key(key[ed25519.SeedSize:])
+	if l.Publisher = publicHalf(key); l.Charter != nil {
+		l.Publisher = l.Charter.Publisher
+	}
 	l.Serial = max(l.Serial+1, SerialAt(now))
 	l.Signature = [64]byte(ed25519.Sign(key, l.signed()))
 }
 
 func (l *List) verify() bool {
-	return ed25519.Verify(l.Publisher[:], l.signed(), l.Signature[:]) && l.SuccessionHolds()
+	signer := l.Publisher
+	if l.Charter != nil {
+		signer = l.Charter.Keeper
+	}
+	return ed25519.Verify(signer[:], l.signed(), l.Signature[:]) && l.SuccessionHolds()
 }
 
-// signed encodes the list's meaning, so that reformatting the JSON keeps the signature.
 func (l *List) signed() []byte {
-	b := append([]byte("keystead v1 server list\x00"), l.Publisher[:]...)
-	b = binary.BigEndian.AppendUint64(b, l.Serial)
-	for _, servers := range [][]wire.Server{l.Relays, l.Mailboxes} {
-		b = binary.AppendUvarint(b, uint64(len(servers)))
-		for _, s := range servers {
-			b = append(b, s.Key[:]...)
-			for _, text := range [...]string{s.Addr, s.Operator, s.Token} {
-				b = append(binary.AppendUvarint(b, uint64(len(text))), text...)
-			}
-		}
+	if l.needsVersion3() {
+		return l.signedCurrent()
 	}
-	if !l.needsVersion2() {
-		return b
-	}
-	// All before is prefixed by its length, so this cannot be read as part of a list of version 1.
-	b = append(binary.AppendUvarint(b, uint64(len(l.URL))), l.URL...)
-	b = binary.BigEndian.AppendUint64(b, uint64(l.Refresh))
-	for _, s := range slices.Concat(l.Relays, l.Mailboxes) {
-		var retiring byte
-		if slices.Contains(l.Retiring, s.Key) {
-			retiring = 1
-		}
-		b = append(b, retiring)
-	}
-	for _, h := range l.Succession {
-		b = append(b, h.Key[:]...)
-	}
-	return b
+	return l.signedEarlier()
 }
 
 // MayReplace says why l cannot replace old, which may be nil. An unsigned list
@@ -75,6 +54,10 @@ func (l *List) MayReplace(old *List) error {
 		return fmt.Errorf("%w (%x)", ErrPublisher, old.Publisher)
 	case old.Signed() && l.Publisher != old.Publisher:
 		return nil // Whoever stole the earlier key may have signed any serial.
+	case old.Signed() && l.charterNumber() > old.charterNumber():
+		return nil // So may whoever stole the last keeper's.
+	case old.Signed() && l.charterNumber() < old.charterNumber():
+		return fmt.Errorf("%w (charter %d against %d)", ErrOlder, l.charterNumber(), old.charterNumber())
 	case l.Serial < old.Serial,
 		l.Serial == old.Serial && old.Signed() && !bytes.Equal(l.signed(), old.signed()):
 		return fmt.Errorf("%w (serial %d against %d)", ErrOlder, l.Serial, old.Serial)

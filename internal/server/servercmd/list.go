@@ -26,16 +26,18 @@ func listCommand() *cobra.Command {
 	sign := &cobra.Command{
 		Use: "sign FILE --key KEYFILE", Short: "Sign a list as a new edition", Args: cobra.ExactArgs(1), RunE: inTurn(listSign),
 	}
-	sign.Flags().String("key", "", "the publisher's key `file`, from list keygen")
+	sign.Flags().String("key", "", "the publisher's key `file`, from list keygen, or the keeper's if there is a charter")
 	sign.Flags().String("url", "", "the https `address` at which editions are published, so that vaults follow them")
 	sign.Flags().Duration("refresh", 0, "how often a vault looks there (default 12h)")
 	cobra.CheckErr(sign.MarkFlagRequired("key"))
 	cmd.AddCommand(publisherCommands()...)
+	cmd.AddCommand(charterCommands()...)
+	add := &cobra.Command{
+		Use: "add FILE relay|mailbox", Short: "Add or update servers, given their lines on standard input", Args: cobra.ExactArgs(2), RunE: listAdd,
+	}
+	add.Flags().Uint16("weight", 0, "their share of the vaults, beside the others' weights (default: as before, or 1)")
 	cmd.AddCommand(
-		&cobra.Command{
-			Use: "add FILE relay|mailbox", Short: "Add or update servers, given their lines on standard input",
-			Args: cobra.ExactArgs(2), RunE: listAdd,
-		},
+		add,
 		&cobra.Command{
 			Use: "remove FILE ADDRESS|KEY", Short: "Remove a server", Args: cobra.ExactArgs(2), RunE: inTurn(listRemove),
 		},
@@ -65,52 +67,73 @@ func inTurn(run func(*cobra.Command, []string) error) func(*cobra.Command, []str
 }
 
 func listAdd(cmd *cobra.Command, args []string) error {
-	path, role := args[0], args[1]
-	if role != "relay" && role != "mailbox" {
-		return fmt.Errorf("%q is neither relay nor mailbox", role)
+	role, ok := map[string]wire.Role{"relay": wire.Relay, "mailbox": wire.Mailbox}[args[1]]
+	if !ok {
+		return fmt.Errorf("%q is neither relay nor mailbox", args[1])
 	}
-	input, err := io.ReadAll(io.LimitReader(cmd.InOrStdin(), serverlist.MaxSize+1))
+	listings, err := readListings(cmd)
 	if err != nil {
 		return err
-	} else if len(input) > serverlist.MaxSize {
-		return fmt.Errorf("a list can have at most %d bytes", serverlist.MaxSize)
 	}
-	return wholefile.Update(path, func() error { return addServers(cmd, path, role, string(input)) })
+	return wholefile.Update(args[0], func() error {
+		list, err := readDraftOrNew(args[0])
+		if err != nil {
+			return err
+		}
+		weight, _ := cmd.Flags().GetUint16("weight")
+		for _, e := range listings {
+			e.Weight = cmp.Or(weight, e.Weight)
+			addServer(cmd.ErrOrStderr(), list, role, e)
+		}
+		return writeList(cmd, args[0], list)
+	})
 }
 
-func addServers(cmd *cobra.Command, path, role, lines string) error {
-	list, err := readDraft(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		list = new(serverlist.List)
-	} else if err != nil {
-		return err
+// readListings reads servers' lines from standard input.
+func readListings(cmd *cobra.Command) (listings []serverlist.Listing, err error) {
+	input, err := io.ReadAll(io.LimitReader(cmd.InOrStdin(), serverlist.MaxSize+1))
+	if err != nil {
+		return nil, err
+	} else if len(input) > serverlist.MaxSize {
+		return nil, fmt.Errorf("a list can have at most %d bytes", serverlist.MaxSize)
 	}
-	servers := map[string]*[]wire.Server{"relay": &list.Relays, "mailbox": &list.Mailboxes}[role]
-	added := false
-	for n, line := range strings.Split(lines, "\n") {
+	for n, line := range strings.Split(string(input), "\n") {
 		if strings.TrimSpace(line) == "" {
 			continue
 		}
-		s, err := serverlist.ParseEntry(line)
+		e, err := serverlist.ParseListing(line)
 		if err != nil {
-			return fmt.Errorf("line %d: %w", n+1, err)
+			return nil, fmt.Errorf("line %d: %w", n+1, err)
 		}
-		// One address has one server, so another key there is that of an earlier installation.
-		for _, old := range removeServers(list, slices.DeleteFunc(keysAt(list, s.Addr), func(key wire.Key) bool { return key == s.Key })) {
-			s.Token = cmp.Or(s.Token, old.Token)
-			fmt.Fprintf(cmd.ErrOrStderr(), "%q had another key, %x, which is now removed\n", old.Addr, old.Key)
-		}
-		if i := slices.IndexFunc(*servers, func(old wire.Server) bool { return old.Key == s.Key }); i >= 0 {
-			s.Token = cmp.Or(s.Token, (*servers)[i].Token) // no server prints its token
-			*servers = slices.Delete(*servers, i, i+1)
-		}
-		*servers, added = append(*servers, s), true
-		list.Retiring = slices.DeleteFunc(list.Retiring, func(key wire.Key) bool { return key == s.Key })
+		listings = append(listings, e)
 	}
-	if !added {
-		return errors.New("no server on standard input\nhint: give the line that the server printed when it started")
+	if listings == nil {
+		return nil, errors.New("no server on standard input\nhint: give the line that the server printed when it started")
 	}
-	return writeList(cmd, path, list)
+	return listings, nil
+}
+
+func addServer(notes io.Writer, list *serverlist.List, role wire.Role, e serverlist.Listing) {
+	// One address has one server, so another key there is that of an earlier installation.
+	for _, old := range removeServers(list, slices.DeleteFunc(keysAt(list, e.Addr), func(key wire.Key) bool { return key == e.Key })) {
+		e.Token = cmp.Or(e.Token, old.Token)
+		fmt.Fprintf(notes, "%q had another key, %x, which is now removed\n", old.Addr, old.Key)
+	}
+	// No server prints what only the publisher knows.
+	if old, ok := list.Find(role, e.Key); ok {
+		had := list.Traits(role, e.Key)
+		e.Token, e.Weight, e.Network = cmp.Or(e.Token, old.Token), cmp.Or(e.Weight, had.Weight), cmp.Or(e.Network, had.Network)
+		if e.Operator == old.Operator {
+			e.Vouch = cmp.Or(e.Vouch, had.Vouch)
+		}
+		if old.Addr != e.Addr || old.Operator != e.Operator {
+			fmt.Fprintf(notes, "that key was listed at %q, of the operator %q; the new line replaces that\n", old.Addr, old.Operator)
+		}
+	}
+	servers := map[wire.Role]*[]wire.Server{wire.Relay: &list.Relays, wire.Mailbox: &list.Mailboxes}[role]
+	*servers = append(slices.DeleteFunc(*servers, func(s wire.Server) bool { return s.Key == e.Key }), e.Server)
+	list.SetTraits(role, e.Key, e.Traits)
+	list.Retiring = slices.DeleteFunc(list.Retiring, func(key wire.Key) bool { return key == e.Key })
 }
 
 func listRemove(cmd *cobra.Command, args []string) error {
@@ -185,7 +208,13 @@ func listSign(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return err
 	}
-	list.URL = cmp.Or(cmd.Flag("url").Value.String(), list.URL)
+	url := cmp.Or(cmd.Flag("url").Value.String(), list.URL)
+	if c := list.Charter; c != nil && c.Keeper != publicHalf(key) {
+		return fmt.Errorf("the charter of %s has its editions signed by %x\nhint: sign with that key, or name another with `list charter --keeper`", args[0], c.Keeper)
+	} else if c != nil && url != list.URL {
+		return errors.New("only the publisher can move a list that has a charter\nhint: run `list charter --url`")
+	}
+	list.URL = url
 	if refresh, _ := cmd.Flags().GetDuration("refresh"); refresh != 0 {
 		list.Refresh = refresh
 	}
@@ -220,6 +249,14 @@ func readDraft(path string) (*serverlist.List, error) {
 	return serverlist.ParseDraft(data)
 }
 
+func readDraftOrNew(path string) (*serverlist.List, error) {
+	list, err := readDraft(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return new(serverlist.List), nil
+	}
+	return list, err
+}
+
 // writeList writes only what a device would accept.
 func writeList(cmd *cobra.Command, path string, list *serverlist.List) error {
 	data := list.Marshal()
@@ -242,9 +279,15 @@ func describe(w io.Writer, data []byte) error {
 			fmt.Fprintf(w, "warning: %q is listed with %d keys, and only one can work; add its present line again\n", s.Addr, len(keys))
 		}
 	}
+	if keys := list.UnknownKeys(); keys != nil {
+		fmt.Fprintf(w, "warning: this release ignores the keys %q\n", keys)
+	}
 	signed := "not signed"
 	if list.Signed() {
 		signed = fmt.Sprintf("edition %d, signed by %x", list.Serial, list.Publisher)
+	}
+	if c := list.Charter; c != nil {
+		signed = fmt.Sprintf("charter %d with the keeper %x, %s", c.Number, c.Keeper, signed)
 	}
 	if list.Retiring != nil {
 		signed = fmt.Sprintf("%d of them retiring, %s", len(list.Retiring), signed)

@@ -3,7 +3,6 @@ package servercmd
 import (
 	"bytes"
 	"context"
-	"crypto/ed25519"
 	"crypto/rand"
 	"encoding/pem"
 	"errors"
@@ -42,9 +41,12 @@ func publisherCommands() []*cobra.Command {
 	roll.Flags().String("key", "", "the key `file` that has signed the list so far")
 	roll.Flags().String("to", "", "the key `file` that signs it from now on")
 	cobra.CheckErr(errors.Join(roll.MarkFlagRequired("key"), roll.MarkFlagRequired("to")))
+	retire := &cobra.Command{
+		Use: "retire FILE ADDRESS|KEY", Short: "Have vaults move off a server that is about to stop", Args: cobra.ExactArgs(2), RunE: inTurn(listRetire),
+	}
+	retire.Flags().Duration("in", 0, "say in the list that it stops after this long")
 	return []*cobra.Command{
-		probe, roll,
-		{Use: "retire FILE ADDRESS|KEY", Short: "Have vaults move off a server that is about to stop", Args: cobra.ExactArgs(2), RunE: inTurn(listRetire)},
+		probe, roll, retire,
 		{Use: "convict FILE PROOF...", Short: "Remove the mailboxes that proofs show to have lied", Args: cobra.MinimumNArgs(2), RunE: inTurn(listConvict)},
 	}
 }
@@ -55,6 +57,13 @@ func listRetire(cmd *cobra.Command, args []string) error {
 		return err
 	}
 	list.Retiring = append(list.Retiring, keys...)
+	if in, _ := cmd.Flags().GetDuration("in"); in > 0 {
+		for _, role := range []wire.Role{wire.Relay, wire.Mailbox} {
+			t := list.Traits(role, keys[0])
+			t.Until = time.Now().Add(in).Unix()
+			list.SetTraits(role, keys[0], t)
+		}
+	}
 	return writeList(cmd, args[0], list)
 }
 
@@ -76,10 +85,16 @@ func listRoll(cmd *cobra.Command, args []string) error {
 		return err
 	}
 	// A hand-over by any other key would cut every vault off from later editions.
-	if list.Publisher != wire.Key(old[ed25519.SeedSize:]) || old.Equal(next) {
+	if publisherOf(args[0], list) != publicHalf(old) || old.Equal(next) {
 		return fmt.Errorf("%s must be signed with the key in --key, and --to must be another", args[0])
 	}
-	list.HandOver(old, wire.Key(next[ed25519.SeedSize:]))
+	list.HandOver(old, publicHalf(next))
+	if c := list.Charter; c != nil && c.Keeper != c.Publisher {
+		list.SignCharter(next, c.Keeper, c.Operators) // The keeper signs it.
+		return writeList(cmd, args[0], list)
+	} else if c != nil {
+		list.SignCharter(next, publicHalf(next), c.Operators)
+	}
 	list.Sign(next, time.Now())
 	return writeList(cmd, args[0], list)
 }

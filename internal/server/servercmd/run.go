@@ -14,6 +14,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -44,7 +45,7 @@ type Options struct {
 	Role      wire.Role
 	Dir       string
 	Listen    string
-	Advertise string // the address for the server list, if not Listen
+	Advertise string // the addresses for the server list, with spaces between, if not Listen
 	Operator  string
 	// TCPOnly opens no UDP port, and so gives out no tickets. That spares each device its tries, and their 0.3 s
 	// or more, where a firewall drops UDP. It is off because each device then needs a connection, at some forty
@@ -218,7 +219,8 @@ func (o *Options) serve(ctx context.Context, srv *server.Server, key wire.Key, r
 // entry returns the server's line for the list, which holds no token since
 // standard output often ends up in a log.
 func (o *Options) entry(listening net.Addr, key wire.Key) (wire.Server, error) {
-	addr := cmp.Or(o.Advertise, listening.String())
+	first, also, _ := strings.Cut(o.Advertise, " ")
+	addr := cmp.Or(first, listening.String())
 	if tcp, ok := listening.(*net.TCPAddr); ok && o.host != "" {
 		addr = net.JoinHostPort(o.host, fmt.Sprint(tcp.Port))
 	} else if ok && o.Advertise == "" && tcp.IP.IsUnspecified() {
@@ -229,7 +231,7 @@ func (o *Options) entry(listening net.Addr, key wire.Key) (wire.Server, error) {
 		addr = net.JoinHostPort(host, fmt.Sprint(tcp.Port))
 		o.Logger.Warn("guessing the address that devices should dial; set it with --advertise", "address", addr)
 	}
-	return serverlist.ParseEntry(serverlist.Entry(wire.Server{Addr: addr, Key: key, Operator: o.Operator}))
+	return serverlist.ParseEntry(serverlist.Entry(wire.Server{Addr: addr, Also: also, Key: key, Operator: o.Operator}))
 }
 
 func (o *Options) startWebSockets(ctx context.Context, handler http.Handler) (*http.Server, error) {

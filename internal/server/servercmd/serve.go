@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime/debug"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -34,7 +35,10 @@ func ServeCommand(role wire.Role, adjust func(*Options) error) *cobra.Command {
 	flags := newServeFlags(cmd, role)
 	f, o := cmd.Flags(), &flags.Options
 	f.StringVar(&o.Listen, "listen", defaultListen[role], "`address` for devices")
-	f.StringVar(&o.Advertise, "advertise", "", "host:port or wss:// `address` that devices dial (default: --listen)")
+	f.Func("advertise", "host:port or wss:// `address` that devices dial (default: --listen); repeat it for more, best first", func(addr string) error {
+		o.Advertise = strings.TrimSpace(o.Advertise + " " + addr)
+		return nil
+	})
 	flags.addShared(f)
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

@@ -17,17 +17,19 @@ const serversMark = "@"
 const (
 	// namedServers lets a pairing outlast one dead server of each role, with a QR code that fits a terminal.
 	namedServers = 4
+	// namedPlain lets a household's server be named by its local address and its public one.
+	namedPlain = 2
 	// maxServersText bounds what is decoded. The longest addresses and tokens stay under it.
-	maxServersText = 4096
+	maxServersText = 8192
 )
 
 var errServers = errors.New(`the part after "@" is cut short or mistyped`)
 
 type namedServer struct {
-	_           struct{} `cbor:",toarray"`
-	Mailbox     bool
-	Addr, Token string
-	Key         wire.Key
+	_            struct{} `cbor:",toarray"`
+	Mailbox      bool
+	Addrs, Token string // The addresses have a line each.
+	Key          wire.Key
 }
 
 // NameServers adds the first few of the sponsor's paths to the code, taking relays and mailboxes in turn.
@@ -36,11 +38,21 @@ func (c *Code) NameServers(paths []wire.Path) {
 	for _, p := range paths {
 		byRole[p.Role] = append(byRole[p.Role], p.Server)
 	}
+	for _, servers := range byRole {
+		// The newcomer may be a browser.
+		if i := slices.IndexFunc(servers, wire.Server.HasWebSocket); i > 1 {
+			s := servers[i]
+			copy(servers[2:], servers[1:i])
+			servers[1] = s
+		}
+	}
 	for rank := range paths {
 		for _, role := range []wire.Role{wire.Relay, wire.Mailbox} {
 			if servers := byRole[role]; rank < len(servers) && len(c.servers) < namedServers {
 				s := servers[rank]
-				c.servers = append(c.servers, namedServer{Mailbox: role == wire.Mailbox, Addr: s.Addr, Token: s.Token, Key: s.Key})
+				plain, webSockets := s.Addrs()
+				addrs := slices.Concat(plain[:min(len(plain), namedPlain)], webSockets[:min(len(webSockets), 1)])
+				c.servers = append(c.servers, namedServer{Mailbox: role == wire.Mailbox, Addrs: strings.Join(addrs, "\n"), Token: s.Token, Key: s.Key})
 			}
 		}
 	}
@@ -79,7 +91,8 @@ func (c *Code) parseServers(text string) error {
 func (c *Code) namedList() *serverlist.List {
 	list := new(serverlist.List)
 	for _, s := range c.servers {
-		if server := (wire.Server{Addr: s.Addr, Key: s.Key, Token: s.Token}); s.Mailbox {
+		first, also, _ := strings.Cut(s.Addrs, "\n")
+		if server := (wire.Server{Addr: first, Also: strings.ReplaceAll(also, "\n", " "), Key: s.Key, Token: s.Token}); s.Mailbox {
 			list.Mailboxes = append(list.Mailboxes, server)
 		} else {
 			list.Relays = append(list.Relays, server)
@@ -93,10 +106,15 @@ func (c *Code) namedList() *serverlist.List {
 func (c *Code) NewcomerPaths(list *serverlist.List, depth int) []wire.Path {
 	paths := c.Paths(list, depth)
 	for _, named := range c.Paths(c.namedList(), namedServers) {
-		listed := func(p wire.Path) bool { return p.Channel == named.Channel && p.Server.Addr == named.Server.Addr }
+		listed := func(p wire.Path) bool { return p.Channel == named.Channel && hasAddrsOf(p.Server, named.Server) }
 		if !slices.ContainsFunc(paths, listed) {
 			paths = append(paths, named)
 		}
 	}
 	return paths
+}
+
+func hasAddrsOf(s, other wire.Server) bool {
+	has := slices.Concat(s.Addrs())
+	return !slices.ContainsFunc(slices.Concat(other.Addrs()), func(addr string) bool { return !slices.Contains(has, addr) })
 }

@@ -61,3 +61,23 @@ func FuzzWholeCode(f *testing.F) {
 		}
 	})
 }
+
+func TestACodeNamesAServerOfEachRoleThatABrowserCanDial(t *testing.T) {
+	list := new(serverlist.List)
+	for i := range byte(40) {
+		list.Relays = append(list.Relays, wire.Server{Addr: fmt.Sprintf("relay%d.example.org:443", i), Key: wire.Key{1, i}})
+		list.Mailboxes = append(list.Mailboxes, wire.Server{Addr: fmt.Sprintf("mailbox%d.example.org:443", i), Key: wire.Key{2, i}})
+	}
+	list.Relays[7].Also, list.Mailboxes[9].Also = "wss://example.org/relay", "wss://example.org/mailbox"
+	c := NewCode(crypt.Secret{1}, format.Hash{2}, format.DeviceID{3})
+	sponsors := c.Paths(list, 3)
+	c.NameServers(sponsors)
+	parsed, err := ParseCode(c.Text())
+	if err != nil {
+		t.Fatal(err)
+	}
+	usable := slices.DeleteFunc(parsed.NewcomerPaths(nil, 3), func(p wire.Path) bool { return !p.Server.HasWebSocket() || !slices.Contains(sponsors, p) })
+	if len(usable) != 2 {
+		t.Errorf("a browser meets its sponsor at %v", usable)
+	}
+}

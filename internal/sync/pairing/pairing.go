@@ -75,14 +75,23 @@ func (c *Code) Token() format.Hash { return format.Hash(c.secret.Derive("pairing
 // Direct is the secret under which the two find each other on a local network.
 func (c *Code) Direct() [32]byte { return c.secret.Derive("pairing direct") }
 
-// Paths returns where the two meet: the first depth relays and mailboxes.
+// Paths returns where the two meet: the first depth relays and mailboxes, and the first of each that a browser can dial.
 func (c *Code) Paths(list *serverlist.List, depth int) []wire.Path {
 	if list == nil {
 		return nil
 	}
 	list = list.InService()
 	place := c.secret.Derive("pairing place")
-	return slices.Concat(routes.Paths(place, wire.Relay, list.Relays, depth), routes.Paths(place, wire.Mailbox, list.Mailboxes, depth))
+	var paths []wire.Path
+	for _, role := range []wire.Role{wire.Relay, wire.Mailbox} {
+		paths = append(paths, routes.Paths(place, list, role, depth)...)
+		for _, path := range routes.Paths(place, list.Without(role, func(s wire.Server) bool { return !s.HasWebSocket() }), role, 1) {
+			if !slices.Contains(paths, path) {
+				paths = append(paths, path)
+			}
+		}
+	}
+	return paths
 }
 
 // Check returns the words that the owner compares on both screens.

@@ -35,8 +35,8 @@ func (m *Map) AddFar(chance int) Far {
 		return f
 	}
 	secret, _ := r.Places.Rendezvous()
-	honest := slices.DeleteFunc(slices.Clone(r.Editions.Servers().InService().Mailboxes), func(s wire.Server) bool { return r.Places.Convicted(s.Key) })
-	paths := Paths(secret, wire.Mailbox, honest, len(honest))[min(outerDepth, len(honest)):]
+	honest := r.Editions.Servers().InService().Without(wire.Mailbox, func(s wire.Server) bool { return r.Places.Convicted(s.Key) })
+	paths := Paths(secret, honest, wire.Mailbox, len(honest.Mailboxes))[min(outerDepth, len(honest.Mailboxes)):]
 	// Devices that try in the same hour try the same ones. A count of hours would keep one that syncs daily to a few.
 	lot := secret.Derive("far", binary.BigEndian.AppendUint64(nil, uint64(r.Now()/time.Hour.Milliseconds())))
 	first, draw := int(binary.BigEndian.Uint16(lot[:])), int(lot[2])%Surely < chance

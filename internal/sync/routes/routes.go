@@ -17,6 +17,8 @@ const (
 	mailboxCount, mailboxDepth = 3, 6
 	// The outer mailboxes come after those, and are only on a wide map.
 	outerDepth = 12
+
+	gatewayCount = 4
 )
 
 // Route is a server path, and the secret of the place that it belongs to.
@@ -146,8 +148,8 @@ func (m *Map) hasMailbox(p *place, path wire.Path) bool {
 
 func (m *Map) addPlace(secret crypt.Secret, list *serverlist.List) *place {
 	list = list.InService()
-	rank := func(role wire.Role, servers []wire.Server, depth int) (ranked []int) {
-		for i, path := range Paths(secret, role, servers, depth) {
+	rank := func(role wire.Role, among *serverlist.List, depth int) (ranked []int) {
+		for i, path := range Paths(secret, among, role, depth) {
 			if role == wire.Mailbox {
 				m.Boxes[path.Channel] = true
 			}
@@ -159,18 +161,18 @@ func (m *Map) addPlace(secret crypt.Secret, list *serverlist.List) *place {
 		return ranked
 	}
 	convicted := func(s wire.Server) bool { return m.replica.Places.Convicted(s.Key) }
-	honest := slices.DeleteFunc(slices.Clone(list.Mailboxes), convicted)
-	p := &place{relays: rank(wire.Relay, list.Relays, relayDepth), few: len(honest) < mailboxCount}
-	if liars := len(list.Mailboxes) - len(honest); liars > 0 {
+	honest := list.Without(wire.Mailbox, convicted)
+	p := &place{relays: rank(wire.Relay, list, relayDepth), few: len(honest.Mailboxes) < mailboxCount}
+	if liars := len(list.Mailboxes) - len(honest.Mailboxes); liars > 0 {
 		// Each conviction that a peer knows of takes it one rank further.
-		for _, path := range Paths(secret, wire.Mailbox, list.Mailboxes, mailboxDepth+min(liars-1, outerDepth)) {
+		for _, path := range Paths(secret, list, wire.Mailbox, mailboxDepth+min(liars-1, outerDepth)) {
 			if convicted(path.Server) {
 				p.convicted = append(p.convicted, m.addMailbox(Route{path, secret}))
 			}
 		}
 	}
-	if len(honest) == 0 {
-		honest = list.Mailboxes // A convicted server is still better than none: it can delay, but not deceive.
+	if len(honest.Mailboxes) == 0 {
+		honest = list // A convicted server is still better than none: it can delay, but not deceive.
 	}
 	p.mailboxes = rank(wire.Mailbox, honest, outerDepth)
 	m.places = append(m.places, p)
@@ -190,10 +192,20 @@ func (m *Map) addMailbox(route Route) int {
 }
 
 // Paths returns the first servers that a secret ranks, with the channel to use on each.
-func Paths(secret crypt.Secret, role wire.Role, servers []wire.Server, depth int) (paths []wire.Path) {
-	for _, s := range serverlist.Rank(secret.Derive("rank"), servers, depth) {
-		channel := wire.Name(secret.Derive("channel", s.Key[:], []byte{byte(role)}))
-		paths = append(paths, wire.Path{Role: role, Server: s, Channel: channel})
+func Paths(secret crypt.Secret, list *serverlist.List, role wire.Role, depth int) (paths []wire.Path) {
+	for _, s := range list.Rank(secret.Derive("rank"), role, depth) {
+		paths = append(paths, pathTo(secret, role, s))
 	}
 	return paths
+}
+
+func pathTo(secret crypt.Secret, role wire.Role, s wire.Server) wire.Path {
+	return wire.Path{Role: role, Server: s, Channel: wire.Name(secret.Derive("channel", s.Key[:], []byte{byte(role)}))}
+}
+
+// Gateways returns the relays through which a vault's devices reach other servers, best first, among those that this device can dial.
+// They are mostly the relays that it holds already, and then the paths are the same.
+func Gateways(secret crypt.Secret, list *serverlist.List, canDial func(wire.Server) bool) []wire.Path {
+	unfit := func(s wire.Server) bool { return !list.Can(wire.Relay, s.Key, serverlist.Gateway) || !canDial(s) }
+	return Paths(secret, list.InService().Without(wire.Relay, unfit), wire.Relay, gatewayCount)
 }

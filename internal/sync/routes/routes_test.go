@@ -8,6 +8,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/replica"
 )
@@ -110,7 +111,7 @@ func TestPathsFollowFromTheSecretAlone(t *testing.T) {
 	for i := range 40 {
 		servers = append(servers, wire.Server{Addr: fmt.Sprintf("m%d.example:1", i), Key: wire.Key{byte(i)}})
 	}
-	deep := Paths(crypt.Secret{1}, wire.Mailbox, servers, outerDepth)
+	deep := Paths(crypt.Secret{1}, &serverlist.List{Mailboxes: servers}, wire.Mailbox, outerDepth)
 	slices.Reverse(servers)
 	// An earlier release, which knows six ranks, must be at the same six.
 	if shallow := Paths(crypt.Secret{1}, wire.Mailbox, servers, mailboxDepth); len(deep) != outerDepth || !slices.Equal(shallow, deep[:mailboxDepth]) {

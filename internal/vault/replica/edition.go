@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 
@@ -24,11 +23,11 @@ func (r *Replica) TakeEdition(list *serverlist.List) error {
 // takePackedEdition takes an edition that has come in place of a chunk, and reports whether it was one that is wanted.
 func (r *Replica) takePackedEdition(m *Mail, data []byte) bool {
 	wanted := r.stock.AwaitedEditions()
-	if wanted == nil || m.HadEdition || !bytes.HasPrefix(data, editions.GzipMagic) {
+	if wanted == nil || m.HadEdition || !serverlist.IsPacked(data) {
 		return false
 	}
 	m.HadEdition = true // A peer has only one to give, and each can unpack to a thousand times its size.
-	list, err := editions.UnpackList(data)
+	list, err := serverlist.Unpack(data)
 	if err != nil {
 		return false
 	}

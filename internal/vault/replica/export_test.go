@@ -5,13 +5,13 @@ import (
 	"compress/gzip"
 
 	"keystead.example/keystead/internal/labhook"
+	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/vault/compaction/agreement"
 	"keystead.example/keystead/internal/vault/kv"
-	"keystead.example/keystead/internal/vault/servers/editions"
 )
 
 // UnpackList is for the tests outside the package.
-var UnpackList = editions.UnpackList
+var UnpackList = serverlist.Unpack
 
 // EraseOnTimeout makes a device erase as earlier releases did: when every peer uses a checkpoint, or else after a week.
 // Their stores are still opened, and a newcomer or a restored disk is as far behind as one that they left out.

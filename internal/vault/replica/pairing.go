@@ -6,13 +6,13 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/members/keys"
 	"keystead.example/keystead/internal/vault/members/trust"
 	"keystead.example/keystead/internal/vault/peering/letters"
 	"keystead.example/keystead/internal/vault/peering/mail"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/servers/editions"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -62,7 +62,7 @@ func (r *Replica) Join(d *crypt.Device, wrapped crypt.Wrapped, hint format.Vault
 	}
 	r.adoptIdentity(d, wrapped)
 	r.eraser.Confirm(trust.HashesOfAll(r.trust.Roster().Of(format.Remove))...)
-	if list, err := editions.UnpackList(w.Edition); err == nil {
+	if list, err := serverlist.Unpack(w.Edition); err == nil {
 		_ = r.TakeEdition(list) // It may be the pinned one itself.
 	}
 	return r.tx.Err()

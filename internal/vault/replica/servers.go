@@ -38,7 +38,7 @@ func (r *Replica) setServers(data []byte, overrule bool) error {
 		}
 	}
 	op := &format.Op{Generation: min(list.Serial, format.MaxCount), After: trust.HashesOf(r.trust.Roster().Heads(format.Servers, r.trust.Roster().Counts))}
-	if _, err := r.write(r.asSelf(), format.Header{Kind: format.Servers, Op: op}, list.Marshal()); err != nil {
+	if _, err := r.write(r.asSelf(), format.Header{Kind: format.Servers, Op: op}, list.Written()); err != nil {
 		return fmt.Errorf("server list: %w", err)
 	}
 	return nil

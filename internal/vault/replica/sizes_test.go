@@ -48,7 +48,7 @@ func TestASealOfAnyNumberOfAttachmentsIsTaken(t *testing.T) {
 	phone.ok(phone.tell(laptop, letters[last]))
 }
 
-// largeList returns a list that fits MaxSize only without spaces.
+// largeList returns a list that fits MaxEarlierSize only without spaces.
 func largeList(token string) *serverlist.List {
 	list := &serverlist.List{Serial: 2}
 	for i := range 1975 {
@@ -87,7 +87,7 @@ func TestALargeServerListOfTheEarlierReleaseIsUsed(t *testing.T) {
 	body := bytes.ReplaceAll(withoutSpaces(list), []byte(`{"addr"`), []byte("\n    {\"addr\""))
 	_, err := f.write(f.asSelf(), format.Header{Kind: format.Servers, Op: &format.Op{Generation: list.Serial}}, body)
 	f.ok(err)
-	if f.restart(); len(body) <= serverlist.MaxSize || f.editions.Servers() == nil {
+	if f.restart(); len(body) <= serverlist.MaxEarlierSize || f.editions.Servers() == nil {
 		t.Errorf("the vault does not use the list of %d bytes", len(body))
 	}
 }

@@ -3,11 +3,8 @@
 package editions
 
 import (
-	"bytes"
-	"compress/gzip"
 	"encoding/binary"
 	"fmt"
-	"io"
 	"slices"
 	"time"
 
@@ -51,10 +48,7 @@ const (
 	formerKept = 8
 )
 
-var (
-	editionsKey = []byte("editions")
-	GzipMagic   = []byte{0x1f, 0x8b, 8}
-)
+var editionsKey = []byte("editions")
 
 // Series is what follows from one Servers act.
 type Series struct {
@@ -78,26 +72,6 @@ type Edition struct {
 	Left   int64  `cbor:"2,keyasint,omitempty"` // the store's age when the next one came
 
 	List *serverlist.List
-}
-
-func packList(list *serverlist.List) []byte {
-	var packed bytes.Buffer
-	w := gzip.NewWriter(&packed)
-	_, _ = w.Write(list.Marshal()) // A buffer takes everything.
-	_ = w.Close()
-	return packed.Bytes()
-}
-
-func UnpackList(packed []byte) (*serverlist.List, error) {
-	unpacker, err := gzip.NewReader(bytes.NewReader(packed))
-	if err != nil {
-		return nil, err
-	}
-	data, err := io.ReadAll(io.LimitReader(unpacker, serverlist.MaxWritten+1))
-	if err != nil {
-		return nil, err
-	}
-	return serverlist.ParseWritten(data)
 }
 
 // Current returns the editions of the list that the owner has pinned. Kept is empty if there is none.
@@ -158,7 +132,7 @@ func (el *Lists) For(act format.Hash, pinned *serverlist.List, known []*Series) 
 		}
 		el.rejectEditions(err)
 	}
-	first.Kept[0].Packed = packList(pinned)
+	first.Kept[0].Packed = pinned.Pack()
 	return first
 }
 
@@ -168,7 +142,7 @@ func (el *Lists) rejectEditions(err error) {
 
 func unpackEditions(stored []Edition, pinned *serverlist.List) (kept []Edition, err error) {
 	for _, e := range stored {
-		if e.List, err = UnpackList(e.Packed); err == nil {
+		if e.List, err = serverlist.Unpack(e.Packed); err == nil {
 			err = e.List.MayReplace(pinned)
 		}
 		if err != nil {
@@ -192,7 +166,7 @@ func (el *Lists) Servers() *serverlist.List {
 // Serial goes into statements. It is 0 unless the vault follows a publisher.
 func (el *Lists) Serial() uint64 {
 	if e := el.Current(); e.Kept != nil && e.Kept[0].Packed != nil {
-		return el.Servers().Serial
+		return el.Servers().Edition()
 	}
 	return 0
 }
@@ -213,7 +187,7 @@ func (el *Lists) Follow(list *serverlist.List) error {
 	}
 	e := el.current
 	e.Kept[len(e.Kept)-1].Left = el.age()
-	e.Kept = append(e.Kept, Edition{Packed: packList(list), List: list})
+	e.Kept = append(e.Kept, Edition{Packed: list.Pack(), List: list})
 	var kept []Edition
 	for i, k := range e.Kept {
 		if e.recent(i) || el.peers.Any(func(p *peers.Peer) bool { return e.statedBy(p) == i }) {
@@ -245,7 +219,7 @@ func EditionID(serial uint64, handovers uint8) format.Hash {
 }
 
 func EditionIDs(list *serverlist.List) []format.Hash {
-	return []format.Hash{EditionID(list.Serial, 0), EditionID(list.Serial, handoversOf(list))}
+	return []format.Hash{EditionID(list.Edition(), 0), EditionID(list.Edition(), handoversOf(list))}
 }
 
 // laterEditionOf returns the ID of a peer's edition, if this device should ask for it. One with a lower serial may be a new

@@ -89,7 +89,7 @@ func (e *Series) statedBy(p *peers.Peer) int {
 // does not say which is taken to lag. That costs only connections.
 func (e *Series) index(p *peers.Peer) int {
 	return slices.IndexFunc(e.Kept, func(k Edition) bool {
-		return k.List.Serial == p.Stated.Edition && handoversOf(k.List) >= p.Handovers
+		return k.List.Edition() == p.Stated.Edition && handoversOf(k.List) >= p.Handovers
 	})
 }
 
