@@ -12,7 +12,7 @@ import (
 
 func TestDevicesPairAndSyncAtAServersSecondAddressAndLeaveItsWebSocketAlone(t *testing.T) {
 	const dead, web = "127.0.0.1:1", "127.0.0.1:2"
-	virtualAlone(t, func(t *testing.T) {
+	virtual(t, func(t *testing.T) {
 		w := newWorld(t, 0, 0)
 		list := serverlist.List{Serial: 1, Relays: []wire.Server{w.serve(wire.Relay)}, Mailboxes: []wire.Server{w.serve(wire.Mailbox)}}
 		for _, s := range []*wire.Server{&list.Relays[0], &list.Mailboxes[0]} {

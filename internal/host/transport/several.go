@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -28,7 +29,7 @@ func (d Dialer) Open(ctx context.Context, server wire.Server) (*Conn, error) {
 	if !hasSockets {
 		plain = nil
 	}
-	addrs := append(plain, webSockets...)
+	addrs := slices.Concat(plain, webSockets)
 	if len(addrs) == 0 {
 		return nil, &Error{StageTCP, errNeedsWebSocket}
 	}

@@ -96,10 +96,20 @@ func (l *List) verifyCharter() error {
 	if l.Serial>>serialBits != 0 {
 		return errors.New("server list: under a charter the serial must be below 2^44")
 	}
+	return nil
+}
+
+// verifyVouches is done when a list is taken in. It is most of the work of reading one, so it is not done at each start:
+// what is in an act or a store was put there by a device that could set any list.
+func (l *List) verifyVouches() error {
+	c := l.Charter
+	if c == nil {
+		return nil
+	}
 	for _, role := range roles {
 		for _, s := range l.Servers(role) {
 			if vouch := l.Traits(role, s.Key).Vouch; vouch != [64]byte{} && !c.VouchHolds(s, vouch) {
-				return fmt.Errorf("server list: the vouch for %s %q is not by an operator %q of the charter", role, s.Addr, s.Operator)
+				return fmt.Errorf("the vouch for %s %q is not by an operator %q of the charter", role, s.Addr, s.Operator)
 			}
 		}
 	}

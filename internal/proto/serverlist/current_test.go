@@ -120,7 +120,7 @@ func TestAKeeperCannotSayWhatOnlyThePublisherMay(t *testing.T) {
 		l := pool(5, 5)
 		forge(l)
 		l.Sign(keeper, time.Unix(2e9, 0))
-		if got, err := Parse(l.Marshal()); err == nil && got.MayFollow(pool(5, 5)) == nil {
+		if got, err := Unpack(l.Pack()); err == nil && got.MayFollow(pool(5, 5)) == nil {
 			t.Errorf("%s is taken", name)
 		}
 	}

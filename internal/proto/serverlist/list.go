@@ -79,7 +79,7 @@ func Parse(data []byte) (*List, error) {
 	if len(data) > maxPacked/4 && l.needsVersion3() && len(l.Pack()) > maxPacked {
 		return nil, fmt.Errorf("server list: larger than %d KiB when compressed", maxPacked>>10)
 	}
-	if err := l.Understood(); err != nil {
+	if err := l.usable(); err != nil {
 		return nil, fmt.Errorf("server list: %w", err)
 	}
 	return l, nil
@@ -92,12 +92,12 @@ func (l *List) sizeLimit() int {
 	return MaxEarlierSize
 }
 
-// Understood says which feature a list requires that this release lacks. It has none of those yet.
-func (l *List) Understood() error {
+// usable says why a vault must not take a list in. This release has none of the features that one can require.
+func (l *List) usable() error {
 	if len(l.Require) > 0 {
 		return fmt.Errorf("it requires %q, which needs a newer keystead", l.Require[0])
 	}
-	return nil
+	return l.verifyVouches()
 }
 
 func parseSigned(data []byte, earlierLimit int) (*List, error) {

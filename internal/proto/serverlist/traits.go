@@ -81,7 +81,7 @@ func (l *List) Can(role wire.Role, key wire.Key, capability string) bool {
 func (l *List) Vouched(role wire.Role, key wire.Key) bool {
 	t := l.Traits(role, key)
 	if l.delegated() {
-		return t.Vouch != [64]byte{} // Parse has verified it.
+		return t.Vouch != [64]byte{} // See verifyVouches.
 	}
 	return t.Network == ""
 }

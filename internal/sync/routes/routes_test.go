@@ -111,17 +111,35 @@ func TestPathsFollowFromTheSecretAlone(t *testing.T) {
 	for i := range 40 {
 		servers = append(servers, wire.Server{Addr: fmt.Sprintf("m%d.example:1", i), Key: wire.Key{byte(i)}})
 	}
-	deep := Paths(crypt.Secret{1}, &serverlist.List{Mailboxes: servers}, wire.Mailbox, outerDepth)
+	list := &serverlist.List{Relays: servers, Mailboxes: servers}
+	deep := Paths(crypt.Secret{1}, list, wire.Mailbox, outerDepth)
 	slices.Reverse(servers)
 	// An earlier release, which knows six ranks, must be at the same six.
-	if shallow := Paths(crypt.Secret{1}, wire.Mailbox, servers, mailboxDepth); len(deep) != outerDepth || !slices.Equal(shallow, deep[:mailboxDepth]) {
+	if shallow := Paths(crypt.Secret{1}, list, wire.Mailbox, mailboxDepth); len(deep) != outerDepth || !slices.Equal(shallow, deep[:mailboxDepth]) {
 		t.Errorf("%v is not the start of %v", shallow, deep)
 	}
 	channels := map[wire.Name]bool{}
-	for _, path := range slices.Concat(deep, Paths(crypt.Secret{1}, wire.Relay, servers, 40), Paths(crypt.Secret{2}, wire.Mailbox, servers, 40)) {
+	for _, path := range slices.Concat(deep, Paths(crypt.Secret{1}, list, wire.Relay, 40), Paths(crypt.Secret{2}, list, wire.Mailbox, 40)) {
 		channels[path.Channel] = true
 	}
 	if len(channels) != outerDepth+80 {
 		t.Error("a channel is used twice, so servers could link its uses")
+	}
+}
+
+func TestGatewaysAreTheFirstRelaysThatCanBeOneAndCanBeDialled(t *testing.T) {
+	list := new(serverlist.List)
+	for i := range byte(30) {
+		s := wire.Server{Addr: fmt.Sprint("relay.invalid:", i+1), Key: wire.Key{i}}
+		if i%2 == 0 {
+			s.Also = "wss://relay.invalid/"
+		}
+		if list.Relays = append(list.Relays, s); i%3 != 0 {
+			list.SetTraits(wire.Relay, s.Key, serverlist.Traits{Can: []string{serverlist.Gateway}})
+		}
+	}
+	want := slices.DeleteFunc(Paths(crypt.Secret{1}, list, wire.Relay, 30), func(p wire.Path) bool { return p.Server.Key[0]%2 != 0 || p.Server.Key[0]%3 == 0 })
+	if got := Gateways(crypt.Secret{1}, list, wire.Server.HasWebSocket); !slices.Equal(got, want[:gatewayCount]) {
+		t.Errorf("got %v", got)
 	}
 }
