@@ -48,7 +48,9 @@ func (v *Vault) PlanServers(list []byte) (change ServerChange, err error) {
 func serversOnlyIn(list, other *serverlist.List) (named []string) {
 	add := func(role string, servers, others []wire.Server) {
 		for _, s := range servers {
-			if !slices.ContainsFunc(others, func(o wire.Server) bool { return o.Addr == s.Addr && o.Also == s.Also && o.Key == s.Key && o.Token == s.Token }) {
+			if !slices.ContainsFunc(others, func(o wire.Server) bool {
+				return o.Addr == s.Addr && o.Also == s.Also && o.Key == s.Key && o.Token == s.Token
+			}) {
 				named = append(named, role+" "+s.Addr)
 			}
 		}
