@@ -6,6 +6,7 @@ import (
 	"math"
 	"net"
 	"net/netip"
+	"os"
 	"runtime"
 	"sync"
 	"syscall"
@@ -110,10 +111,15 @@ func (a *acceptor) accept(listener int) error {
 			time.AfterFunc(acceptPause, func() { _ = a.control(a.watch) })
 			return a.loops[0].watch(unix.EPOLL_CTL_DEL, listener, 0, 0)
 		}
-		s := a.admit(fd, addrPort(from))
 		if a.taken++; a.taken == 1 {
 			a.since = a.server.now()
 		}
+		if a.server.web != nil && !speaksOurs(peek(fd)) {
+			a.passOn(fd)
+			budget -= crowdDiscount - 1
+			continue
+		}
+		s := a.admit(fd, addrPort(from))
 		if s != nil && s.conn.account.unfinished() <= household {
 			budget -= crowdDiscount - 1
 		}
@@ -130,7 +136,7 @@ func (a *acceptor) accept(listener int) error {
 
 // admit returns a socket for fd, or nil if it is turned away.
 func (a *acceptor) admit(fd int, from netip.AddrPort) (s *socket) {
-	if a.server.mayShed() && saysCanWait(fd) && a.server.sheds() {
+	if a.server.mayShed() && datagram.SaysCanWait(peek(fd)) && a.server.sheds() {
 		a.server.month.Connection()
 		a.server.metrics.refused.canWait.note(from)
 		return nil
@@ -143,11 +149,23 @@ func (a *acceptor) admit(fd int, from netip.AddrPort) (s *socket) {
 	return s
 }
 
-// saysCanWait looks at the ClientHello, which the kernel has waited for, up to its key shares.
-func saysCanWait(fd int) bool {
-	var hello [512]byte
-	n, _, err := syscall.Recvfrom(fd, hello[:], unix.MSG_PEEK)
-	return err == nil && datagram.SaysCanWait(hello[:n])
+// peek looks at the ClientHello, which the kernel has waited for, up to its key shares.
+func peek(fd int) []byte {
+	hello := make([]byte, 512)
+	n, _, _ := syscall.Recvfrom(fd, hello, unix.MSG_PEEK) // A failure shows again when it is read.
+	return hello[:max(n, 0)]
+}
+
+// passOn gives a goroutine to what is probably a browser. If it is a device whose ClientHello came in pieces, it is served all the same.
+func (a *acceptor) passOn(fd int) {
+	file := os.NewFile(uintptr(fd), "")
+	defer file.Close()
+	if nc, err := net.FileConn(file); err == nil {
+		_ = nc.(*net.TCPConn).SetKeepAlive(false) // probes would only drain a phone's battery
+		a.server.serveStream(nc)
+	} else {
+		a.server.metrics.refused.accept.note(netip.AddrPort{})
+	}
 }
 
 // fitBacklog cuts a backlog that does not empty down to what is taken from it in standingWait. If it

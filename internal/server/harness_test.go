@@ -28,18 +28,19 @@ const patience = 20 * time.Second
 var testKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 
 // rig is a server with one listener: "tcp" for the platform's best link,
-// "stream" for the portable one, or "websocket".
+// "stream" for the portable one, "websocket" behind a proxy, or "wss" on the port of "tcp".
 type rig struct {
 	*Server
 	t    *testing.T
 	addr string
 	ws   bool
-	from string // the address that a WebSocket client is forwarded for
+	web  *http.Client // for "wss"
+	from string       // the address that a WebSocket client is forwarded for
 }
 
 func onEveryLink(t *testing.T, test func(t *testing.T, start func(Config) *rig)) {
 	t.Parallel()
-	for _, link := range []string{"tcp", "stream", "websocket"} {
+	for _, link := range []string{"tcp", "stream", "websocket", "wss"} {
 		t.Run(link, func(t *testing.T) {
 			t.Parallel()
 			test(t, func(c Config) *rig { return newRig(t, link, c) })
@@ -56,7 +57,11 @@ func must[T any](v T, err error) T {
 
 func newRig(t *testing.T, link string, config Config) *rig {
 	config.Key = testKey
-	r := &rig{Server: must(New(config)), t: t, ws: link == "websocket"}
+	r := &rig{t: t, ws: link == "websocket"}
+	if link == "wss" {
+		config.Web, r.web = webSite(t)
+	}
+	r.Server = must(New(config))
 	served := make(chan error, 1)
 	if r.ws {
 		proxied := httptest.NewServer(r.WebSocket([]netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}))
@@ -89,9 +94,12 @@ type peer struct {
 
 // connect stops short of the TLS handshake.
 func (r *rig) connect() (nc net.Conn, err error) {
-	if r.ws {
-		options := &websocket.DialOptions{HTTPHeader: http.Header{"X-Forwarded-For": {cmp.Or(r.from, "127.0.0.1")}}}
-		ws, _, err := websocket.Dial(r.t.Context(), r.addr, options) //nolint:bodyclose // Dial closes it.
+	if r.ws || r.web != nil {
+		url, options := r.addr, &websocket.DialOptions{HTTPClient: r.web, HTTPHeader: http.Header{"X-Forwarded-For": {cmp.Or(r.from, "127.0.0.1")}}}
+		if r.web != nil {
+			url = "wss://" + url
+		}
+		ws, _, err := websocket.Dial(r.t.Context(), url, options) //nolint:bodyclose // Dial closes it.
 		if err != nil {
 			return nil, err
 		}

@@ -32,6 +32,8 @@ type Config struct {
 	Month   *monthly.Meter // nil for no cap
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
+	// Web has a web site's certificate. With it, the TCP port also takes wss://.
+	Web *tls.Config
 	// Intercept is called for each connection as it joins, and may return nil.
 	Intercept func(Client) Interceptor
 }
@@ -40,6 +42,7 @@ type Config struct {
 type Server struct {
 	key       ed25519.PrivateKey
 	tls       *tls.Config
+	web       *web // nil without Config.Web
 	handler   Handler
 	rules     atomic.Pointer[rules]
 	limits    Limits
@@ -87,6 +90,10 @@ func New(config Config) (*Server, error) {
 	s.rules.Store(config.Access.rules())
 	s.draining, s.drain = context.WithCancel(context.Background())
 	s.metrics.register(s, config.Metrics, s.log)
+	if config.Web != nil {
+		s.web = &web{config.Web, make(chan net.Conn), s.draining}
+		s.workers.Go(s.serveWeb)
+	}
 	s.workers.Go(s.sweep)
 	s.workers.Go(s.payDebts)
 	s.workers.Go(func() { s.followMonth(s.announce) })

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"container/list"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -42,12 +43,19 @@ func (s *Server) serveStreams(ln net.Listener) error {
 		if tcp, ok := nc.(*net.TCPConn); ok {
 			_ = tcp.SetKeepAlive(false) // probes would only drain a phone's battery
 		}
-		addr, _ := netip.ParseAddrPort(nc.RemoteAddr().String()) // other networks count as loopback
-		if st := s.admitStream(addr); st != nil {
-			st.start(nc, false)
-		} else {
-			_ = nc.Close()
-		}
+		s.serveStream(nc)
+	}
+}
+
+func (s *Server) serveStream(nc net.Conn) {
+	addr, _ := netip.ParseAddrPort(nc.RemoteAddr().String()) // other networks count as loopback
+	switch st := s.admitStream(addr); {
+	case st == nil:
+		_ = nc.Close()
+	case s.web != nil:
+		go st.sort(nc)
+	default:
+		st.start(s.billed(nc), false)
 	}
 }
 
@@ -61,7 +69,7 @@ func (s *Server) admitStream(addr netip.AddrPort) (st *stream) {
 }
 
 func (st *stream) start(nc net.Conn, proxied bool) {
-	st.Conn = st.conn.server.billed(nc)
+	st.Conn = nc
 	st.tls = tls.Server(st, st.conn.server.tls)
 	st.conn.tls, st.conn.proxied = st.tls, proxied
 	context.AfterFunc(st.ctx, func() { _ = nc.Close() })
@@ -79,14 +87,23 @@ func (st *stream) end() {
 	st.conn.ended()
 }
 
-func (st *stream) handshake() bool {
+// awaitPlace returns a place among the handshakes, or nil if the connection ends first.
+func (st *stream) awaitPlace() *list.Element {
 	place := st.conn.startHandshake(handshakeGrace)
 	for ; place == nil; place = st.conn.startHandshake(handshakeGrace) {
 		select {
 		case <-time.After(handshakeRetry + rand.N(handshakeGrace/4)):
 		case <-st.ctx.Done():
-			return false
+			return nil
 		}
+	}
+	return place
+}
+
+func (st *stream) handshake() bool {
+	place := st.awaitPlace()
+	if place == nil {
+		return false
 	}
 	err := st.tls.Handshake()
 	st.conn.endHandshake(place, err)

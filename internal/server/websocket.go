@@ -35,16 +35,24 @@ func (s *Server) WebSocket(trusted []netip.Prefix) http.Handler {
 			http.Error(w, "busy", http.StatusServiceUnavailable)
 			return
 		}
-		m := &meter{ResponseWriter: w, stream: st}
-		// A device in a browser comes from any origin. A page gains nothing by the visitor's browser, since no cookie is read.
-		ws, err := websocket.Accept(m, r, &websocket.AcceptOptions{Subprotocols: []string{wire.ALPN}, InsecureSkipVerify: true})
-		if err != nil {
+		if ws, err := st.upgrade(w, r); err == nil {
+			st.start(s.billed(ws), true)
+		} else {
 			st.end()
-			return
 		}
-		m.ResponseWriter = nil // or an idle connection would keep its request
-		st.start(counted{websocket.NetConn(st.ctx, ws, websocket.MessageBinary), func(n int) { m.framing.Add(-int64(n)) }}, true)
 	})
+}
+
+// upgrade answers a request for a WebSocket.
+func (st *stream) upgrade(w http.ResponseWriter, r *http.Request) (net.Conn, error) {
+	m := &meter{ResponseWriter: w, stream: st}
+	// A device in a browser comes from any origin. A page gains nothing by the visitor's browser, since no cookie is read.
+	ws, err := websocket.Accept(m, r, &websocket.AcceptOptions{Subprotocols: []string{wire.ALPN}, InsecureSkipVerify: true})
+	if err != nil {
+		return nil, err
+	}
+	m.ResponseWriter = nil // or an idle connection would keep its request
+	return counted{websocket.NetConn(st.ctx, ws, websocket.MessageBinary), func(n int) { m.framing.Add(-int64(n)) }}, nil
 }
 
 // meter holds a WebSocket's own bytes to the rates: those that go in and do not
