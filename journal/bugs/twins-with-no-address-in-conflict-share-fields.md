@@ -1,13 +1,16 @@
 # Two logins of one path share their fields, if their addresses are in different fields
 
-State: open
+State: fixed
 
 **Found by** a model, on the real programs, while it fixed [a third address](a-third-address-got-both-sites-logins.md).
 
-**How it shows.** One device adds a path with `url` and a PIN. Another, before they sync, adds the same path with only `url2` and a password. The page of `url2` is offered the PIN.
+**How it showed.** One device adds a path with `url` and a PIN. Another, before they sync, adds the same path with only `url2` and a password. The page of `url2` was offered the PIN.
 
-**Cause.** [Sides](../sides-of-a-login.md) are told apart only where one field has two addresses. Here none has.
+**Cause.** Sides were told apart only where one field had two addresses, and by a rule for each thing that could follow.
 
-**Tried.** Nothing yet. This is the third case of its kind, so the rule may have to change: give a value only to the addresses that its writer had seen.
+**Fix.** [One rule](../sides-of-a-login.md#one-rule-for-a-split) has replaced those, and the first addresses of two twins are rivals whatever their fields.
 
-**Test.** `TestALoginWithOnlyAFurtherAddressGetsNothingOfItsTwin`, expected to fail. It first passes with both addresses in `url`.
+**Tests.** `TestALoginWithOnlyAFurtherAddressGetsNothingOfItsTwin`, `TestATwinsFurtherAddressGetsNothingOnceTheOtherIsRemovedOrRebuilt` and `TestNoRebuildMixesTwinsWhoseAddressesAreInDifferentFields` failed before it.
+`TestARebuildDoesNotSplitTwinsOfOneLogin` holds the other side.
+
+**Not covered.** If one record is given `url` on one device and `url2` on another, it is one login with two addresses. So are twins if each had its history purged before they met, since they then look like twins that were purged together.

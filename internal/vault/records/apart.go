@@ -39,19 +39,19 @@ func (a Apart) Fields(h Heads) map[string]string {
 	for i, w := range h {
 		renamed[i] = a.Renamed(w)
 	}
-	slices.SortStableFunc(renamed, func(x, y Write) int { return strings.Compare(x.Key, y.Key) })
+	slices.SortStableFunc(renamed, byKey)
 	return renamed.Fields()
 }
 
 // shownSites returns the site of the first address in each field, unless that is an import's rival.
-func shownSites(h Heads) (byKey map[string]site.Site) {
-	byKey = map[string]site.Site{}
+func shownSites(h Heads) (shown map[string]site.Site) {
+	shown = map[string]site.Site{}
 	for _, w := range slices.Backward(h) {
 		if saved, ok := w.address(); ok && !w.IsRival() {
-			byKey[w.Key] = saved
+			shown[w.Key] = saved
 		}
 	}
-	return byKey
+	return shown
 }
 
 // Apart finds those values.
@@ -60,7 +60,8 @@ func (s *State) Apart(r *Merged) (apart Apart) {
 		return nil
 	}
 	b, h := s.branchesOf(r), r.Heads(nil)
-	own := b.asShown(h)
+	filling := b.withoutLosers(h)
+	own := b.asShown(filling)
 	shown, foreign := shownSites(own), map[KeyedValue]bool{}
 	for _, w := range h {
 		if !slices.ContainsFunc(own.Of(w.Key), func(o Write) bool { return o.Same(w.Cell) }) {
@@ -68,7 +69,7 @@ func (s *State) Apart(r *Merged) (apart Apart) {
 		}
 	}
 	for _, page := range shown {
-		all, kept, _ := b.fieldsFor(page, own)
+		all, kept, _ := b.fieldsFor(page, filling)
 		for i, of := range all {
 			for _, w := range of {
 				other := !slices.ContainsFunc(kept[i], func(o Write) bool { return o.Same(w.Cell) })
@@ -119,32 +120,20 @@ func (s *State) Withheld(r *Merged) (fields []string) {
 
 // CheckRestore refuses to make an old value current for a site that it was not saved for, unless an address is chosen with it.
 func (s *State) CheckRestore(r *Merged, chosen []Write) error {
-	isAddress := func(w Write) bool { _, ok := w.address(); return ok }
 	old := slices.DeleteFunc(slices.Clone(chosen), func(w Write) bool { return !w.Dead() || w.Unset() || w.Key[0] != codec.TagField })
-	if len(old) == 0 || !r.mayMixSites() || slices.ContainsFunc(chosen, isAddress) {
+	if len(old) == 0 || !r.mayMixSites() || slices.ContainsFunc(chosen, Write.isAddress) {
 		return nil
 	}
-	b, h := s.branchesOf(r), r.Heads(nil)
+	b := s.branchesOf(r)
+	h := b.withoutLosers(r.Heads(nil))
 	for key, page := range shownSites(h) {
 		if ofSeveralSites(h.Of(key)) {
 			return fmt.Errorf("%w restore: %q has the addresses of several sites in conflict; settle that first", ErrInvalid, s.ShownPath(r))
 		}
-		if i := slices.IndexFunc(old, func(w Write) bool { return b.ofOtherSide(page, b.first(w)) }); i >= 0 {
+		if i := slices.IndexFunc(old, func(w Write) bool { return b.withholds(page, w, h) }); i >= 0 {
 			return fmt.Errorf("%w restore: that %s of %q was saved for another site; restore its address with it, or save it anew if it is this site's",
 				ErrInvalid, codec.Label(old[i].Key), s.ShownPath(r))
 		}
 	}
 	return nil
-}
-
-// ofOtherSide reports whether an old value is from before a choice between sites, and not of the side that the page is on.
-func (b branches) ofOtherSide(page site.Site, w Write) bool {
-	return slices.ContainsFunc(b.choices(), func(c choice) bool {
-		side := page
-		if !fitsOne(page, c.rivals) { // The record has since been given a new address.
-			side, _ = c.address()
-		}
-		ownSide := func(rival Write) bool { return fitsOne(side, Heads{rival}) && (b.saw(rival, w) || b.saw(w, rival)) }
-		return ofSeveralSites(c.rivals) && !b.saw(w, c.Write) && !slices.ContainsFunc(c.rivals, ownSide)
-	})
 }

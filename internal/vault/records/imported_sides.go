@@ -21,8 +21,8 @@ func (h Heads) offeredAt(page site.Page) Heads {
 	}
 	_, fits := theirs.Allow(page)
 	return slices.DeleteFunc(slices.Clone(h), func(w Write) bool {
-		_, isAddress := w.address() // Their addresses stay, since those show which site each value was saved for.
-		return w.IsRival() && !isAddress && (!fits || !h.Has(w.Key))
+		// Their addresses stay, since those show which site each value was saved for.
+		return w.IsRival() && !w.isAddress() && (!fits || !h.Has(w.Key))
 	})
 }
 
@@ -36,25 +36,4 @@ func (b branches) meantFor(page site.Site, w Write) (here, anywhere bool) {
 		}
 	}
 	return here, anywhere
-}
-
-// disputedSince reports whether only imports dispute the page's address, and did so after our values of a field were saved.
-// Those are then still the page's, even if their history no longer shows for which site they were.
-func (b branches) disputedSince(page site.Site, fields []Heads, of Heads) bool {
-	for _, addresses := range fields {
-		if !ofSeveralSites(addresses) {
-			continue
-		}
-		if _, fit := allFit(page, slices.DeleteFunc(slices.Clone(addresses), Write.IsRival)); !fit {
-			return false
-		}
-		writes := b.writes[addresses[0].Key]
-		for _, rival := range writes {
-			knew := func(w Write) bool { return !w.IsRival() && b.saw(w, rival) }
-			if settled := slices.ContainsFunc(writes, knew); rival.IsRival() && !settled && slices.ContainsFunc(of, knew) {
-				return false
-			}
-		}
-	}
-	return true
 }

@@ -38,6 +38,13 @@ func (w Write) address() (saved site.Site, ok bool) {
 	return saved, true
 }
 
+func (w Write) isAddress() bool {
+	_, is := w.address()
+	return is
+}
+
+func byKey(a, b Write) int { return strings.Compare(a.Key, b.Key) }
+
 // branches tells what each writer of a record had seen.
 type branches struct {
 	writes  map[string]Heads // to each field, replaced ones too, newest first
@@ -46,10 +53,11 @@ type branches struct {
 	// accepted has the acceptances of each held change, and putBack the write for which each of an undo's stands.
 	accepted map[*Change][]*Change
 	putBack  map[Slot]Write
+	splits   []siteSplit
 }
 
 func (s *State) branchesOf(r *Merged) branches {
-	b := branches{map[string]Heads{}, map[*Change][]*Change{}, map[*Change]map[*Change]bool{}, map[*Change][]*Change{}, map[Slot]Write{}}
+	b := branches{map[string]Heads{}, map[*Change][]*Change{}, map[*Change]map[*Change]bool{}, map[*Change][]*Change{}, map[Slot]Write{}, nil}
 	// A move to a new vault puts all old values in one line, whoever had seen them. But it makes one edit of each
 	// device's changes, and a device has seen its own.
 	later, repeated := map[uint64]*Change{}, map[uint64]Heads{}
@@ -83,6 +91,7 @@ func (s *State) branchesOf(r *Merged) branches {
 			}
 		}
 	}
+	b.splits = b.findSplits(r.Heads(nil))
 	return b
 }
 
@@ -110,14 +119,48 @@ func (b branches) saw(w, earlier Write) bool {
 	return b.seen[w.Of][earlier.Of]
 }
 
-// had returns the values that w's writer had in a field: several, if they were in conflict.
-func (b branches) had(w Write, key string) (had Heads) {
-	for _, old := range b.writes[key] {
-		if b.saw(w, old) && !slices.ContainsFunc(had, func(later Write) bool { return b.saw(later, old) }) {
-			had = append(had, old)
+// seenBy returns those of some writes that w's writer had seen.
+func (b branches) seenBy(w Write, some Heads) Heads {
+	return slices.DeleteFunc(slices.Clone(some), func(o Write) bool { return !b.saw(w, o) })
+}
+
+// latest returns those of some writes, which are newest first, that no other of them has seen.
+func (b branches) latest(writes Heads) (left Heads) {
+	for _, old := range writes {
+		if !slices.ContainsFunc(left, func(later Write) bool { return b.saw(later, old) }) {
+			left = append(left, old)
 		}
 	}
-	return had
+	return left
+}
+
+// had returns the values that w's writer had in a field: several, if they were in conflict.
+func (b branches) had(w Write, key string) Heads { return b.latest(b.seenBy(w, b.writes[key])) }
+
+// hadAddresses is had, for a field that holds addresses.
+func (b branches) hadAddresses(w Write, key string) Heads {
+	if !site.IsField(key[1:]) {
+		return nil
+	}
+	return b.had(w, key)
+}
+
+// before returns the writes to a field that w's writer found.
+func (b branches) before(w Write, key string) Heads {
+	return slices.DeleteFunc(b.seenBy(w, b.writes[key]), func(o Write) bool { return o.Of == w.Of })
+}
+
+// replacedBy is had, without w's own change.
+func (b branches) replacedBy(w Write, key string) Heads { return b.latest(b.before(w, key)) }
+
+// addressesBefore is before, for all the fields that hold addresses.
+func (b branches) addressesBefore(w Write) (all Heads) {
+	for key := range b.writes {
+		if site.IsField(key[1:]) {
+			all = append(all, b.before(w, key)...)
+		}
+	}
+	return all
 }
 
 // allFit reports whether some writes have an address, and whether the page gets every one.
@@ -146,7 +189,7 @@ func (b branches) savedFor(page site.Site, w Write) (here, anywhere bool) {
 func (b branches) savedIn(key string, page site.Site, w Write) (here, anywhere bool) {
 	together := []Heads{b.had(w, key)}
 	for _, address := range b.writes[key] {
-		if had := b.had(address, w.Key); !had.Conflicting() && slices.ContainsFunc(had, func(o Write) bool { return o.Of == w.Of }) && b.takesAlong(address) {
+		if had := b.had(address, w.Key); !had.Conflicting() && slices.ContainsFunc(had, func(o Write) bool { return o.Of == w.Of }) {
 			together = append(together, Heads{address})
 		}
 	}
@@ -157,31 +200,13 @@ func (b branches) savedIn(key string, page site.Site, w Write) (here, anywhere b
 	return here, anywhere
 }
 
-// takesAlong reports whether an address was saved for all that its writer had. One that replaced those of several sites, or was put back, was not.
-func (b branches) takesAlong(address Write) bool {
-	_, putBack := b.putBack[address.Slot()]
-	rivals := b.before(address).had(address, address.Key)
-	return !putBack && !ofSeveralSites(rivals)
-}
-
-// before returns the record as w's writer found it.
-func (b branches) before(w Write) branches {
-	past := b
-	past.writes = map[string]Heads{}
-	for key, writes := range b.writes {
-		past.writes[key] = slices.DeleteFunc(slices.Clone(writes), func(o Write) bool { return o.Of == w.Of || !b.saw(w, o) })
-	}
-	return past
-}
-
 func fitsOne(page site.Site, addresses Heads) bool {
 	return slices.ContainsFunc(addresses, func(w Write) bool { saved, ok := w.address(); return ok && page.Gets(saved) })
 }
 
-// isChoice reports whether a write picks one of the addresses that it replaces.
-func isChoice(w Write, replaced Heads) bool {
-	chosen, ok := w.address()
-	return ok && len(replaced) > 1 && fitsOne(chosen, replaced)
+// ofSite returns those of some writes that name the same site as w.
+func ofSite(w Write, writes Heads) Heads {
+	return slices.DeleteFunc(slices.Clone(writes), func(o Write) bool { return !w.isAddress() || !o.isAddress() || ofSeveralSites(Heads{w, o}) })
 }
 
 func ofSeveralSites(writes Heads) bool {
@@ -194,65 +219,8 @@ func ofSeveralSites(writes Heads) bool {
 	return len(sites) > 1
 }
 
-// choice is a write that picked one of the rival addresses which it replaced, or ended a conflict between sites with none of them.
-type choice struct {
-	Write
-	rivals Heads
-	past   branches
-}
-
-// sides returns the sites that a value must have been saved for, all of them, to come along. A third address or a removal
-// does not say which side was meant, so it keeps only what each side had.
-func (c choice) sides() (sites []site.Site) {
-	of := c.rivals
-	if isChoice(c.Write, c.rivals) {
-		of = Heads{c.Write}
-	}
-	for _, w := range of {
-		if saved, ok := w.address(); ok {
-			sites = append(sites, saved)
-		}
-	}
-	return sites
-}
-
-func (b branches) choices() (all []choice) {
-	for key, writes := range b.writes {
-		for _, w := range writes {
-			if site.IsField(key[1:]) {
-				past := b.before(w)
-				if rivals := past.had(w, key); isChoice(w, rivals) || ofSeveralSites(rivals) {
-					all = append(all, choice{w, rivals, past})
-				}
-			}
-		}
-	}
-	return all
-}
-
-// leftBehind returns a test for values that were saved only for one side of a conflict of addresses, and not the page's.
-// To choose one of two addresses is not to move the other's values there, and nor is to go back on that choice.
-func (b branches) leftBehind(page site.Site) func(Write) bool {
-	choices := b.choices()
-	return func(w Write) bool {
-		w = b.first(w)
-		_, accepted := w.Of.Accepts() // A snapshot forgets what its author had seen.
-		return !site.IsField(w.Key[1:]) && slices.ContainsFunc(choices, func(c choice) bool {
-			chosen, _ := c.address()
-			here, anywhere := c.past.meantFor(page, w)
-			had := b.had(w, c.Key)
-			lost := fitsOne(page, c.rivals) && !page.Gets(chosen)
-			comesAlong := !lost && !slices.ContainsFunc(c.sides(), func(side site.Site) bool {
-				taken, _ := c.past.meantFor(side, w)
-				return !taken && !fitsOne(side, had)
-			})
-			return !b.saw(w, c.Write) && (anywhere || accepted && ofSeveralSites(c.rivals)) && !here && !fitsOne(page, had) && !comesAlong
-		})
-	}
-}
-
-// mayHaveChosenAddress reports whether a record has had enough addresses for two rivals and a choice.
-func (r *Merged) mayHaveChosenAddress() bool {
+// mayHaveSplit reports whether a record has had enough addresses for two rivals and a choice, or for two twins to have one each.
+func (r *Merged) mayHaveSplit() bool {
 	n := 0
 	for c := range r.All() {
 		for w := range c.Writes() {
@@ -261,21 +229,20 @@ func (r *Merged) mayHaveChosenAddress() bool {
 			}
 		}
 	}
-	return n > 2
+	return n > 2 || n == 2 && r.twins != nil
 }
 
-// forPage returns those of a field's current values that a page may have. Disputed says that the record's address is in
-// conflict with one that the page does not get.
-func (b branches) forPage(page site.Site, of Heads, disputed bool) Heads {
+// forPage returns those of a field's current values that were saved for a page, or for no site.
+func (b branches) forPage(page site.Site, of Heads) Heads {
 	kept := slices.DeleteFunc(slices.Clone(of), func(w Write) bool {
 		if saved, ok := w.address(); ok {
 			return !page.Gets(saved)
 		}
 		here, anywhere := b.meantFor(page, w)
-		return !here && (anywhere || disputed)
+		return !here && anywhere
 	})
 	// The record has been given a new address, and its values go with it. An import's rival does not take their place.
-	if isOurs := func(w Write) bool { return !w.IsRival() }; !disputed && !slices.ContainsFunc(kept, isOurs) {
+	if isOurs := func(w Write) bool { return !w.IsRival() }; !slices.ContainsFunc(kept, isOurs) {
 		return slices.Concat(slices.DeleteFunc(slices.Clone(of), Write.IsRival), kept)
 	}
 	return kept
@@ -305,16 +272,9 @@ func (b branches) beside(w Write, rivals, of Heads) (Write, bool) {
 // fieldsFor returns the current values of each field, and those of them that a page may have. mixed is as in Login.
 func (b branches) fieldsFor(page site.Site, h Heads) (all, kept []Heads, mixed bool) {
 	all = slices.DeleteFunc(slices.Collect(h.ByKey()), func(of Heads) bool { return of[0].Key[0] != codec.TagField || isApart(of[0].Key[1:]) })
-	disputed := false
-	for _, of := range all {
-		if _, fit := allFit(page, of); ofSeveralSites(of) {
-			mixed, disputed = true, disputed || !fit
-		}
-	}
-	leftBehind := b.leftBehind(page)
+	mixed = slices.ContainsFunc(b.splits, func(s siteSplit) bool { return s.isOpen(h) })
 	for i, of := range all {
-		left := slices.DeleteFunc(slices.Clone(of), leftBehind)
-		kept = append(kept, b.forPage(page, left, disputed && !b.disputedSince(page, all, left)))
+		kept = append(kept, b.forPage(page, slices.DeleteFunc(slices.Clone(of), func(w Write) bool { return b.withholds(page, w, h) })))
 		mixed = mixed || of.Conflicting() && len(kept[i].Distinct()) < len(of.Distinct())
 	}
 	return all, kept, mixed
@@ -329,7 +289,7 @@ func (r *Merged) mayMixSites() bool {
 			}
 		}
 	}
-	return r.mayHaveChosenAddress()
+	return r.mayHaveSplit()
 }
 
 // login returns a record that has an address which the page gets, with those of some heads that the page may have.
