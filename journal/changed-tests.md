@@ -1237,3 +1237,12 @@ These have had no second reader. The last is in `internal/app/browser`, and the 
 | `TestAnExportSeenInTheTrashIsNotLeftOutInSilence` | One of its two stories wanted only a warning | `TestAnExportThatWasOnlySeenIsNotTakenForPurged` wants the value stored in both |
 | `TestAFilesPasswordIsOfferedOnlyWhereItsOwnRulesAllow` | A page that the file's rule excludes gets our password | It gets none |
 | `TestAPageCanGoBackToTheNameThatItWasGiven` | A page's two updates end in [a conflict](bugs/two-updates-from-the-browser-conflict.md) | Each in turn is the only login |
+
+## Keeps that carry proof
+
+These have had no second reader.
+
+| Test | Change | Why |
+|---|---|---|
+| `TestAFalseKeepThatARestoredDeviceTakesIsInDoubtEverywhere` | Replaced by `TestARestoredDeviceAndANewcomerRefuseAKeepWithoutProof`. Its check of the doubt moved to `TestAFalseKeepPastARenewalIsRefusedOrInDoubtEverywhere` | Its keep is now refused, as it wished |
+| `TestLockedThiefsJunkIsBoundedAndKeepsNobodyApart`, `TestKeepSignedInAdvanceKeepsNothing` | The stolen device has signed the removal that its keeps answer | Both need a false keep to be stored, and one for another's removal no longer is |

@@ -11,7 +11,7 @@ import (
 func TestKeepSignedInAdvanceKeepsNothing(t *testing.T) {
 	r, d := newRig(t, 5)
 	owner, target, courier := d[0], d[1], d[2]
-	r.ok(owner.Remove(d[4].Replica.ID()))
+	r.ok(d[3].Remove(d[4].Replica.ID())) // For another's removal, a keep would need proof.
 	meet(d[:4]...)
 	locked, cuts := steal(d[3]), []format.Cut{{Device: target.Replica.ID(), Tips: []format.Ref{{Author: target.Replica.ID(), Seq: format.MaxCount}}}}
 	for _, p := range owner.Replica.Peers.All() {

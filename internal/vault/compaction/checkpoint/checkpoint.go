@@ -52,6 +52,8 @@ type State struct {
 	Judged bool `cbor:"40,keyasint,omitempty"`
 	// Agreed says that it erased by agreement. Earlier releases may have done so on a timeout, and did not set it.
 	Agreed bool `cbor:"260,keyasint,omitempty"`
+	// Agreements has the peers' statements by which it was agreed.
+	Agreements [][]byte `cbor:"261,keyasint,omitempty"`
 	// Unused says that it has never been usable here, so that this device has not agreed to it.
 	Unused bool `cbor:"9,keyasint,omitempty"`
 	// Shed says that this device has dropped its snapshot and its spine's chunks. It is never usable again.

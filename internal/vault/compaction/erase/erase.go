@@ -93,7 +93,9 @@ func (er *Eraser) EraseHistory() {
 			if er.awaitsRepair(k) || er.replica.PutsOffErasing(k) || !er.verified(k) {
 				return
 			}
-			k.Agreed = er.local.EarlierErasing == nil
+			if k.Agreed = er.local.EarlierErasing == nil; k.Agreed {
+				k.Agreements = er.checkpoints.Agreements()
+			}
 			er.EraseTo(k)
 		}
 	}

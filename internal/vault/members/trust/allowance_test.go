@@ -22,7 +22,7 @@ func junkKeep(d *replicatest.Device, of format.DeviceID, after ...format.Hash) *
 
 func TestLockedThiefsJunkIsBoundedAndKeepsNobodyApart(t *testing.T) {
 	v, d := replicatest.NewVault(t, 4)
-	v.OK(d[0].Remove(d[3].ID()))
+	v.OK(d[2].Remove(d[3].ID())) // For another's removal, a keep would need proof.
 	replicatest.Meet(d[:3]...)
 	before, removal := replicatest.ActBytes(d[0]), d[0].Roster().Of(format.Remove)[0].Hash
 	d[0].Peer(d[2]).Asks, d[1].Peer(d[2]).Asks = false, false // They would refuse it all.
