@@ -1,12 +1,19 @@
 package keystead_test
 
 import (
-	"errors"
+	"bytes"
+	"io"
+	"io/fs"
+	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/knownbug"
+	"keystead.example/keystead/internal/host/store"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/local"
 )
 
 func TestAMoveEndsThePaperKeyOfDamagedFiles(t *testing.T) {
@@ -36,16 +43,56 @@ func TestTheOldPaperKeyOpensNothingThatAMoveLeaves(t *testing.T) {
 
 func testTheOldPaperKeyOpensNothingThatAMoveLeaves(t *testing.T) {
 	w := newWorld(t, 0, 0)
-	d := w.create("only")
-	w.set(d, "bank", "secret")
+	d, err := w.openCopy(w.losing(w.create("only"), "bank"))
+	w.ok(err)
+	w.set(d, "mail", "secret")
+	oldKey, grants := w.paper, w.grantsToPaper(d)
 	w.replace(d)
-	stolen := w.copyOf(w.filesOf(&device{options: w.leftBy(d)}))
-	var wrong error
-	if v, err := keystead.Recover(w.context(stolen), stolen.options, keystead.Recovery{PaperKey: w.paper, Name: "thief", Passphrase: []byte("his own passphrase")}, nil); err == nil {
-		if r, _ := v.Get("bank"); r.Fields["password"] == "secret" {
-			wrong = errors.New("the old paper key reads the vault that was left")
+	left := w.leftBy(d)
+	w.ok(filepath.WalkDir(d.options.Dir, func(path string, e fs.DirEntry, err error) error {
+		if err != nil || e.IsDir() {
+			return err
 		}
-		w.ok(v.Close())
+		data, err := os.ReadFile(path)
+		if slices.ContainsFunc(grants, func(g []byte) bool { return bytes.Contains(data, g) }) {
+			t.Errorf("%s has a grant to the old paper key", e.Name())
+		}
+		return err
+	}))
+	stolen := w.copyOf(w.filesOf(&device{options: left}))
+	_, err = keystead.Recover(w.context(stolen), stolen.options, keystead.Recovery{PaperKey: oldKey, Name: "thief", Passphrase: []byte("his own passphrase")}, nil)
+	w.is(err, local.ErrLeft)
+	w.readLeft(left, func(left *keystead.Reader) {
+		w.ok(left.Unlock(passphrase))
+		if r, err := left.Get("mail"); err != nil || r.Fields["password"] != "secret" {
+			t.Errorf("the passphrase reads %+v (%v)", r, err)
+		}
+	})
+	v, err := keystead.Open(t.Context(), left)
+	w.ok(err)
+	w.is(v.Backup(io.Discard), local.ErrLeft)
+	w.ok(v.Close())
+}
+
+// grantsToPaper reads them from a device's store.
+func (w *world) grantsToPaper(d *device) (sealed [][]byte) {
+	w.Helper()
+	disk, err := store.Files{}.Snapshot(w.Context(), d.options.Dir)
+	w.ok(err)
+	var paper format.DeviceID
+	w.ok(local.New(disk).Scan(kv.Acts, func(_ uint64, _ *local.Entry, a *format.Revision) error {
+		if a.Kind == format.Genesis {
+			paper = a.Op.Paper.ID()
+		}
+		for _, g := range a.Op.Grants {
+			if g.To == paper {
+				sealed = append(sealed, g.Sealed)
+			}
+		}
+		return nil
+	}))
+	if sealed == nil {
+		w.Fatal("there are no grants to the paper key")
 	}
-	knownbug.Shows(t, "the-old-paper-key-opens-the-vault-that-was-left", wrong)
+	return sealed
 }

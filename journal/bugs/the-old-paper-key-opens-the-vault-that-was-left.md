@@ -1,18 +1,25 @@
-# After a move, the old paper key opens `moved-from` and its damaged files
+# After a move, the old paper key opened `moved-from` and its damaged files
 
-State: open
+State: fixed
 
-**Found by** a model, as what [an earlier fix](the-old-paper-key-opens-damaged-files.md) left.
+**Found by** a model, as what [an earlier fix](the-old-paper-key-opens-damaged-files.md) left. It was once filed as a limit, since those files may have an edit that nothing else has. A second reader, a model, saw that this shows only that they must be kept.
 
-**How it shows.** A store is salvaged, and the owner then replaces the paper key. Until `moved-from` is deleted, whoever has both the old key and this disk reads the old vault, and the files kept from the damaged store.
+**How it showed.** The owner replaces the paper key. Until `moved-from` was deleted, whoever had both the old key and this disk read the old vault, and the files kept from a damaged store.
 
-**Why it was filed as a limit.** In one history those files have an edit that the salvage could not read, and that no other device has. In the other they have nothing more. The device cannot tell, since what differs is what it could not read. It takes the safe side and keeps them. The device's own keys are wiped from them, so the grants to the old paper key are the only way left to that edit. They hold nothing that was saved after the move, so they give away no more than a backup from before it.
+**Cause.** The old store had the grants of its content keys to the old paper key.
 
-**What ends it.** Another device that has all edits, or `purge --now`.
+**Fix** (`members/keys/left.go`). The move takes those grants out of the store, its spares and the damaged files. The device's own grants of the same keys stay, so its passphrase reads all that it did. The attic is sealed to the old key, but all in it is under content keys too.
+A grant is in a signed header, so the stored revision keeps its imprint in place of its empty body. That form is malformed to every peer and recovery. A `moved-from` that an earlier release left loses its grants when the folder is next opened, but its damaged files do not.
 
-**Not built.** The files could be encrypted again as a whole, to the new paper key. That needs a format and a command to read it, for files that no command reads now. To call this a limit has changed no behaviour.
+| Not chosen | Why |
+|---|---|
+| Encrypt the folder as a whole to the new paper key | `--dir moved-from` would no longer read it, and it needs a format and a command in two kinds of store |
+| Encrypt it under the passphrase | A store is opened before it is unlocked |
+| Delete it at the move | It is the net under a fault of the move itself |
 
-**Test.** `TestAMoveEndsThePaperKeyOfDamagedFiles`: they are kept while the device is alone, and gone once it has a peer.
+**What stays.** A grant with a key that this device was never given, since only the paper key can then read some edit. That key leads to the older ones too. A grant that only the damaged files have stays for the same reason.
+A `kept-*` backup from pairing again is a backup like any other, and lasts its 30 days.
 
-**Second reading.** A model that wrote none of this finds that it is not a limit, and has opened it again. The argument shows that the files must be kept, and not that the old key must open them. Encrypting them again is right in both histories, and was not built.
-`TestTheOldPaperKeyOpensNothingThatAMoveLeaves` is expected to fail.
+**Cost.** `moved-from` can no longer be backed up or recovered. After a `recover` of the new vault, which ends the old passphrase, nothing opens it.
+
+**Tests.** `TestTheOldPaperKeyOpensNothingThatAMoveLeaves` was expected to fail. It now also searches every file in the folder for the grants, and reads the old vault with the passphrase. The stores' suite has the damaged files of both kinds.

@@ -9,11 +9,12 @@ import (
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/members/keys"
+	"keystead.example/keystead/internal/vault/recovery/salvage"
 )
 
 // GiveWayTo closes both devices, and puts the next one's store in this one's place. It needs this one's lock.
 func (d *Driver) GiveWayTo(next *Driver) error {
-	if err := d.disarmDamaged(); err != nil {
+	if err := errors.Join(d.disarmDamaged(), d.shutPaperOutOfDamaged()); err != nil {
 		return err
 	}
 	return next.View(func(*core.Core) error {
@@ -25,6 +26,18 @@ func (d *Driver) GiveWayTo(next *Driver) error {
 		_, _, _, _ = next.closeFiles(), d.folder.SettleMove(), d.guardOldStore(false), d.closeFiles()
 		return err
 	})
+}
+
+// shutPaperOutOfDamaged takes out of the damaged files the grants that guardOldStore will take out of the store. It needs the lock.
+func (d *Driver) shutPaperOutOfDamaged() error {
+	_, sealed, err := keys.ShutOutPaper(d.store)
+	if err == nil {
+		err = d.folder.BlotFromDamaged(sealed...)
+	}
+	if err != nil {
+		return fmt.Errorf("cannot take the old paper key's grants out of kept-*.damaged: %w", err)
+	}
+	return nil
 }
 
 // OldStore returns the folder with the vault that this device has left, if it still has that. It needs the lock.
@@ -56,10 +69,20 @@ func (d *Driver) wasRecovered() bool {
 	return admission != nil && admission.Author == d.core.Replica.Roster().Paper.ID
 }
 
-// guardOldStore leaves the passphrase as the only way to unlock the vault that was left, and has any keystore wrap its link key.
+// guardOldStore leaves the passphrase as the only way into the vault that was left, and has any keystore wrap its link key.
 // After a recovery, which replaces the passphrase without knowing it, not even that is left. It needs the lock.
 func (d *Driver) guardOldStore(recovered bool) error {
-	err := d.folder.AmendOld(func(disk kv.Disk) ([]kv.Write, error) { return d.guard.Disarm(disk, recovered) })
+	err := d.folder.AmendOld(func(disk kv.Disk) ([]kv.Write, error) {
+		own, err := d.guard.Disarm(disk, recovered)
+		if err != nil {
+			return nil, err
+		}
+		grants, _, err := keys.ShutOutPaper(disk)
+		if isUseless(err) {
+			err = nil // Damage to its history must not keep the device's own keys in it.
+		}
+		return append(own, salvage.WithSpares(grants)...), err
+	})
 	if isUseless(err) {
 		return nil
 	}

@@ -13,7 +13,7 @@ var (
 	// ErrInUse says that another process has the folder.
 	ErrInUse = errors.New("the vault is open in another process")
 	// ErrReadOnly says that the folder can be read and not written.
-	ErrReadOnly = errors.New("the vault's folder is read-only")
+	ErrReadOnly = kv.ErrReadOnly
 	// ErrNoLocks says that the folder's file system cannot keep a second process out.
 	ErrNoLocks = errors.New("the vault's folder is on a file system that cannot lock files, such as some network shares")
 	// ErrReplaced says that the folder no longer holds what this process left there.

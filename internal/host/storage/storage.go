@@ -3,8 +3,10 @@
 package storage
 
 import (
+	"bytes"
 	"context"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -105,6 +107,8 @@ type Salvager interface {
 	HasRoomToSalvage() bool
 	// WipeFromDamaged takes some entries of the Meta table out of the damaged stores that are kept.
 	WipeFromDamaged(keys ...[]byte) error
+	// BlotFromDamaged takes some secrets out of them, with the entries that have one.
+	BlotFromDamaged(secrets ...[]byte) error
 }
 
 // TableOf says to which table an entry belongs, or false if it is no entry of any.
@@ -233,4 +237,20 @@ type Marks interface {
 type Tickets interface {
 	Load() []byte
 	Save([]byte)
+}
+
+// HasPartOf reports whether a value has either half of one of some secrets. One damaged place leaves a half whole.
+func HasPartOf(value []byte, secrets [][]byte) bool {
+	return slices.ContainsFunc(Halves(secrets), func(half []byte) bool { return bytes.Contains(value, half) })
+}
+
+// Halves cuts some secrets in two, and leaves out those that are so short that an edit might have a half by chance.
+func Halves(secrets [][]byte) (halves [][]byte) {
+	const least = 16
+	for _, s := range secrets {
+		if len(s) >= 2*least {
+			halves = append(halves, s[:len(s)/2], s[len(s)/2:])
+		}
+	}
+	return halves
 }

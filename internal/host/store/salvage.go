@@ -244,7 +244,9 @@ func (f *Folder) WipeFromDamaged(keys ...[]byte) error {
 		switch name := file.Name(); {
 		case !strings.HasPrefix(name, storage.KeptPrefix):
 		case strings.HasSuffix(name, damagedSuffix):
-			err = errors.Join(err, f.wipeEntries(name, keys))
+			err = errors.Join(err, f.wipeEntries(name, func(key, _ []byte) bool {
+				return slices.ContainsFunc(keys, func(wiped []byte) bool { return bytes.Equal(key, wiped) })
+			}))
 		case strings.HasSuffix(name, damagedTailSuffix):
 			data, readErr := os.ReadFile(f.path(name))
 			if err = errors.Join(err, readErr); slices.ContainsFunc(keys, func(key []byte) bool { return bytes.Contains(data, key) }) {
@@ -255,7 +257,38 @@ func (f *Folder) WipeFromDamaged(keys ...[]byte) error {
 	return err
 }
 
-// moveDamagedTo puts the damaged files with a vault that is being left. Its paper key opens them, so they must not outlast it.
+// BlotFromDamaged writes zeros over the entries that have a secret, and in a kept tail over the secret alone.
+func (f *Folder) BlotFromDamaged(secrets ...[]byte) error {
+	files, err := os.ReadDir(f.dir)
+	for _, file := range files {
+		switch name := file.Name(); {
+		case !strings.HasPrefix(name, storage.KeptPrefix):
+		case strings.HasSuffix(name, damagedSuffix):
+			err = errors.Join(err, f.wipeEntries(name, func(_, value []byte) bool { return storage.HasPartOf(value, secrets) }))
+		case strings.HasSuffix(name, damagedTailSuffix):
+			err = errors.Join(err, f.blotFile(name, secrets))
+		}
+	}
+	return err
+}
+
+func (f *Folder) blotFile(name string, secrets [][]byte) error {
+	data, err := os.ReadFile(f.path(name))
+	if err != nil || !storage.HasPartOf(data, secrets) {
+		return err
+	}
+	for _, half := range storage.Halves(secrets) {
+		data = bytes.ReplaceAll(data, half, make([]byte, len(half)))
+	}
+	file, err := os.OpenFile(f.path(name), os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(data, 0)
+	return errors.Join(err, f.flush(file), file.Close())
+}
+
+// moveDamagedTo puts the damaged files with a vault that is being left. Only its keys open them, so they need not outlast it.
 func (f *Folder) moveDamagedTo(dir string) error {
 	files, err := os.ReadDir(f.dir)
 	for _, file := range files {
@@ -266,7 +299,7 @@ func (f *Folder) moveDamagedTo(dir string) error {
 	return err
 }
 
-func (f *Folder) wipeEntries(name string, keys [][]byte) error {
+func (f *Folder) wipeEntries(name string, wiped func(key, value []byte) bool) error {
 	file, err := os.OpenFile(f.path(name), os.O_RDWR, 0)
 	if err != nil {
 		return err
@@ -275,9 +308,7 @@ func (f *Folder) wipeEntries(name string, keys [][]byte) error {
 	if info, err := file.Stat(); err != nil || stillNamed(f.path(fileName), info) == nil {
 		return err // A salvage was cut short, and the fault has passed. It is the vault itself.
 	}
-	found, _, err := f.carve(file, func(key, _ []byte) (kv.Table, bool) {
-		return kv.Meta, slices.ContainsFunc(keys, func(wiped []byte) bool { return bytes.Equal(key, wiped) })
-	})
+	found, _, err := f.carve(file, func(key, value []byte) (kv.Table, bool) { return kv.Meta, wiped(key, value) })
 	for _, r := range found {
 		if err == nil && r.table == kv.Meta {
 			_, err = file.WriteAt(make([]byte, r.stored.size), r.stored.at)

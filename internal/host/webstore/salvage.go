@@ -150,6 +150,17 @@ func (f *folder) HasRoomToSalvage() bool { return f.writable && f.space().Fits(s
 
 // WipeFromDamaged also finds an entry whose key or table has a wrong byte, as a salvage would.
 func (f *folder) WipeFromDamaged(keys ...[]byte) error {
+	return f.wipeEntries(func(key, value []byte) bool {
+		mended, _, _ := mend(key, value)
+		return slices.ContainsFunc(keys, func(wiped []byte) bool { return bytes.Equal(key, wiped) || bytes.Equal(mended, wiped) })
+	})
+}
+
+func (f *folder) BlotFromDamaged(secrets ...[]byte) error {
+	return f.wipeEntries(func(_, value []byte) bool { return storage.HasPartOf(value, secrets) })
+}
+
+func (f *folder) wipeEntries(wiped func(key, value []byte) bool) error {
 	names, err := f.names()
 	var wipe Change
 	for name, p := range names {
@@ -159,9 +170,7 @@ func (f *folder) WipeFromDamaged(keys ...[]byte) error {
 		all, fault := f.db.Range(p.entries(), "", 0)
 		err = errors.Join(err, fault)
 		for _, e := range all {
-			_, key, _ := p.parseEntryKey(e.Key)
-			mended, _, _ := mend(key, e.Value)
-			if slices.ContainsFunc(keys, func(wiped []byte) bool { return bytes.Equal(key, wiped) || bytes.Equal(mended, wiped) }) {
+			if _, key, _ := p.parseEntryKey(e.Key); wiped(key, e.Value) {
 				wipe.Put = append(wipe.Put, Entry{Key: e.Key})
 			}
 		}

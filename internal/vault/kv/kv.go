@@ -57,3 +57,6 @@ type Mark struct {
 	Counter, Pos uint64
 	Head         format.Hash
 }
+
+// ErrReadOnly says that a store takes no writes.
+var ErrReadOnly = errors.New("the vault's folder is read-only")

@@ -22,7 +22,7 @@ type scanned struct {
 func (s *scanned) decode(vault format.Hash) {
 	if len(s.key) != 8 || format.DecodeStored(s.value, &s.Entry) != nil {
 		s.err = kv.ErrDamaged
-	} else if s.revision, s.err = format.ParseRevision(vault, s.Signed); s.err != nil {
+	} else if s.revision, s.err = format.ParseOwn(vault, s.Signed); s.err != nil {
 		s.err = fmt.Errorf("%w: %w", kv.ErrDamaged, s.err)
 	}
 }
@@ -42,6 +42,9 @@ func (st *Store) Scan(t kv.Table, visit func(pos uint64, e *Entry, rev *format.R
 			if s.err != nil {
 				return s.err
 			}
+			if st.Left = st.Left || s.revision.IsBlanked(); st.Left && st.Backup {
+				return ErrLeft
+			}
 			if err := visit(binary.BigEndian.Uint64(s.key), &s.Entry, s.revision); err != nil {
 				return err
 			}
@@ -60,6 +63,9 @@ func (st *Store) Scan(t kv.Table, visit func(pos uint64, e *Entry, rev *format.R
 	}
 	return drain()
 }
+
+// ErrLeft says that a store can only be read.
+var ErrLeft = fmt.Errorf("%w, since it is the vault that a device has left: that device's passphrase reads and exports it, and no paper key opens it", kv.ErrReadOnly)
 
 var ErrNoBody = fmt.Errorf("%w: the contents of a revision are missing", kv.ErrDamaged)
 

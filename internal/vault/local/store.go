@@ -31,6 +31,8 @@ type Store struct {
 
 	// Locked says that the device lacks its author keys. Backup says that ID is the device that wrote a backup, not this one.
 	Locked, Backup bool
+	// Left says that the grants to the paper key have been taken out, after a move.
+	Left bool
 	*Standing
 	Limits
 

@@ -5,6 +5,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/compaction/erase"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/recovery/backup"
 	"keystead.example/keystead/internal/vault/recovery/salvage"
 )
@@ -18,6 +19,9 @@ func (r *Replica) DumpOf(d backup.Scanner) SignedDump { return r.dumpWithout(d, 
 
 func (r *Replica) dumpWithout(d backup.Scanner, omit [][]byte) SignedDump {
 	r.Tick()
+	if r.local.Left {
+		return func(func(kv.Write) error) error { return local.ErrLeft }
+	}
 	self, link, now := r.self, r.link, r.local.Wall
 	return func(visit func(kv.Write) error) error {
 		sum, err := backup.HashDump(withoutSpares{d}, self.Vault, now, omit, visit)

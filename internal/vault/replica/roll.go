@@ -19,6 +19,9 @@ import (
 
 func (r *Replica) asPaper(paper *crypt.Device) (writer, error) {
 	r.Tick()
+	if r.local.Left {
+		return writer{}, local.ErrLeft
+	}
 	if paper.Identity.ID() != r.trust.Roster().Paper.ID {
 		return writer{}, past.ErrPaperKey
 	}

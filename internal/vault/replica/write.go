@@ -70,6 +70,8 @@ func (r *Replica) signed(w writer, h format.Header, body []byte) (*format.Revisi
 func (r *Replica) writable() error {
 	r.Tick()
 	switch {
+	case r.local.Left:
+		return local.ErrLeft
 	case r.local.Locked:
 		return local.ErrLocked
 	case !r.trust.Self().Paired():

@@ -143,8 +143,10 @@ func snapshotStaysAtItsMoment(t *testing.T, m *Medium) {
 	fails(t, err, storage.ErrChanged)
 }
 
+const grant = "a grant that is sealed to the old paper key"
+
 // valuables are the entries of the store that the tests of damage spoil, and tableOf knows those alone.
-var valuables = []kv.Write{put(kv.Meta, "keys", "the device's keys"), put(kv.Log, "1", "the first edit"), put(kv.Log, "2", "the second edit"), chunk("a file")}
+var valuables = []kv.Write{put(kv.Meta, "keys", "the device's keys"), put(kv.Log, "1", "the first edit"), put(kv.Log, "2", "the second edit"), put(kv.Log, "3", "an act, and "+grant), chunk("a file")}
 
 func tableOf(key, _ []byte) (kv.Table, bool) {
 	if at := slices.IndexFunc(valuables, func(w kv.Write) bool { return bytes.Equal(w.Key, key) }); at >= 0 {
@@ -203,6 +205,16 @@ func damagedStoreLosesItsKey(t *testing.T, m *Medium) {
 	}
 	if ok(t, d.folder.RemoveKept()); m.holds("RUINED") {
 		t.Fatal("the damaged store outlasts its removal")
+	}
+}
+
+func damagedStoreLosesASecret(t *testing.T, m *Medium) {
+	d := salvaged(t, m, "the first edit", "RUINED", model{}.with(valuables...).with(erase(valuables[1])), false)
+	ok(t, d.folder.BlotFromDamaged([]byte(grant)))
+	d.Erasing()
+	ok(t, d.Commit([]kv.Write{erase(valuables[3])}))
+	if ok(t, d.ScrubInTurns(txn.AtOnce)); m.holds(grant) || !m.holds("RUINED") {
+		t.Fatal("the secret is left, or the rest has gone with it")
 	}
 }
 

@@ -49,6 +49,7 @@ func Run(t *testing.T, open func(*testing.T) *Medium) {
 		"marks come back, each under its own name":   marksComeBack,
 		"the vault that was left can only be read":   leftVaultIsReadOnly,
 		"a damaged store that is kept loses its key": damagedStoreLosesItsKey,
+		"a kept damaged store loses a secret":        damagedStoreLosesASecret,
 	}
 	for _, name := range slices.Sorted(maps.Keys(tests)) {
 		t.Run(name, func(t *testing.T) { tests[name](t, open(t)) })

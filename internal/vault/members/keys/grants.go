@@ -18,14 +18,7 @@ func (all *Grants) To(roster *membership.Roster, to format.DeviceID) map[format.
 	}
 	keys := map[format.KeyID]bool{}
 	for _, a := range roster.Of(format.Keys) {
-		for _, g := range a.Op.Grants {
-			if g.To != to {
-				continue
-			}
-			for _, id := range g.IDs {
-				keys[id] = true
-			}
-		}
+		addGranted(keys, a, to)
 	}
 	followChain(roster.Of(format.Keys), keys, earlierIDs)
 	if all.given == nil {
@@ -33,6 +26,17 @@ func (all *Grants) To(roster *membership.Roster, to format.DeviceID) map[format.
 	}
 	all.given[to] = keys
 	return keys
+}
+
+// addGranted adds to some keys those that a Keys revision grants to a device.
+func addGranted(keys map[format.KeyID]bool, a *format.Revision, to format.DeviceID) {
+	for _, g := range a.Op.Grants {
+		if g.To == to {
+			for _, id := range g.IDs {
+				keys[id] = true
+			}
+		}
+	}
 }
 
 // Opens reports whether a device has been given the key of some encrypted content.

@@ -130,7 +130,7 @@ func (m *mender) revisions(t kv.Table, into *[]*revision) error {
 			r.entry, r.state = local.Entry{Signed: k.Signed, Stored: k.Stored}, k.State
 		}
 		var err error
-		if r.Revision, err = format.ParseRevision(m.vault, r.entry.Signed); err != nil {
+		if r.Revision, err = format.ParseOwn(m.vault, r.entry.Signed); err != nil {
 			m.put(t, pos, nil)
 		} else {
 			*into = append(*into, r)
@@ -171,7 +171,7 @@ func (m *mender) read() error {
 		}
 	}
 	// A removal may be stored without its body.
-	m.acts = m.keep(kv.Acts, m.acts, func(a *revision) bool { return a.Whole() || a.Kind == format.Remove })
+	m.acts = m.keep(kv.Acts, m.acts, func(a *revision) bool { return a.Whole() || a.Kind == format.Remove || a.IsBlanked() })
 	if !slices.ContainsFunc(m.acts, func(a *revision) bool { return a.Hash == m.vault }) {
 		return fmt.Errorf("%w: its first revision is lost", kv.ErrDamaged)
 	}
