@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/exporter"
@@ -21,6 +22,9 @@ const (
 	CSV = "csv"
 	// ExactCSV is CSV without those apostrophes, for another password manager. It is not safe in a spreadsheet.
 	ExactCSV = "csv-exact"
+	// AutofillCopy is KDBX for a phone's app to fill in logins from, and no backup. It is made of what [keystead.Vault.ExportLogins] returns,
+	// less all that a rule for filling limits. A login has the same UUID in each copy.
+	AutofillCopy = "autofill-copy"
 )
 
 type format struct {
@@ -62,6 +66,11 @@ type Export struct {
 // PlanExport prepares what [keystead.Vault.ExportPartial] returned for writing in some format.
 // With split it goes on in further files, each of at most 1 GiB.
 func PlanExport(all keystead.Exported, formatName string, split bool) (*Export, error) {
+	if formatName == AutofillCopy {
+		logins, losses := exporter.AutofillLogins(all.Entries, time.Now())
+		warnings := slices.Concat([]string{exporter.AutofillCaveat}, losses, all.Losses, all.Warnings)
+		return &Export{[][]keystead.Entry{logins}, warnings, true, format{write: exporter.AutofillKDBX}}, nil
+	}
 	f, known := formats[formatName]
 	if !known {
 		return nil, fmt.Errorf("%w format: %q", keystead.ErrInvalid, formatName)

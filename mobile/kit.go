@@ -34,7 +34,8 @@ func (v *Vault) ImportFile(from Source, password, keyFile []byte, dryRun bool) (
 	return asJSON(ops.ImportFrom(v.vault, reader{from}, ops.FileImport{Password: string(password), KeyFile: keyFile, DryRun: dryRun}))
 }
 
-// ExportFile writes every record as "kdbx", under the password, or as "json", with none. It returns a JSON object with the count
+// ExportFile writes every record as "kdbx", under the password, or as "json", with none; or the logins as an "autofill-copy".
+// It returns a JSON object with the count
 // of "records" and the "warnings". With a nil Sink it only returns that, which the owner should see first.
 func (v *Vault) ExportFile(to Sink, format string, password []byte, skipMissing bool) (string, error) {
 	return asJSON(ops.ExportTo(v.vault, writer{to}, ops.FileExport{Format: format, Password: string(password), SkipMissing: skipMissing, DryRun: to == nil}))

@@ -26,6 +26,9 @@ func (v *Vault) Search(words string) (string, error) { return show(v, ops.Search
 // SearchPaths returns a JSON array of the paths that Search would give.
 func (v *Vault) SearchPaths(words string) (string, error) { return show(v, ops.SearchPaths, words) }
 
+// Labels returns a JSON array of what a list sorts and shelves records by: those that Search would give, or with no words all.
+func (v *Vault) Labels(words string) (string, error) { return show(v, ops.Labels, words) }
+
 // Logins returns a JSON array of the records that may be filled in at an address, each as Get gives it.
 func (v *Vault) Logins(address string) (string, error) { return show(v, ops.Logins, address) }
 
@@ -218,6 +221,9 @@ func (v *Vault) ExportEntries() (string, error) {
 func (v *Vault) ExportPartial(skipMissing bool) (string, error) {
 	return exportedJSON(v.vault.ExportPartial(skipMissing))
 }
+
+// ExportLogins is ExportPartial for the logins in use, with their IDs and without attachments or history.
+func (v *Vault) ExportLogins() (string, error) { return exportedJSON(v.vault.ExportLogins()) }
 
 func exportedJSON(all keystead.Exported, err error) (string, error) {
 	return asJSON(struct {

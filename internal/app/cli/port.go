@@ -156,35 +156,20 @@ func sizeOf(name string) int64 {
 func (a *app) exportCmd() *cobra.Command {
 	var out outfile.File
 	var format string
-	var yes, split, skipMissing bool
+	var yes, split, skipMissing, autofill bool
 	cmd := a.command("export [FILE]", "Write every record for another program, as KDBX 4, JSON or CSV", 0, 1, func(args []string) error {
 		if err := out.Choose(args); err != nil {
 			return err
 		}
-		switch ext := strings.ToLower(filepath.Ext(out.Name)); {
-		case ext == ".kdbx" && format != kit.KDBX:
-			return exit.Usagef("a file named .kdbx would pass for encrypted, so it takes no other format")
-		case a.flags.Changed("format") || ext == ".kdbx":
-		case ext == ".csv":
-			format = kit.CSV
-		case ext == ".xml":
-			return exit.Usagef("export writes KDBX, JSON or CSV, not XML")
-		case a.json || ext == ".json":
-			format = kit.JSON
-		}
-		if !slices.Contains([]string{kit.KDBX, kit.JSON, kit.CSV, kit.ExactCSV}, format) {
-			return exit.Usagef("--format is kdbx, json, csv or csv-exact")
+		format, err := a.exportFormat(out.Name, format, autofill)
+		if err != nil {
+			return err
 		}
 		if split && out.Name == "-" {
 			return exit.Usagef("--split needs a file's name")
 		}
-		var entries daemon.Entries
 		read := a.now()
-		said, err := stream(a, daemon.Export, skipMissing, ops.Streams{Out: &entries})
-		if errors.Is(err, keystead.ErrDamaged) && errors.Is(a.attach(), keystead.ErrDamaged) {
-			said, err = a.exportRemains()
-			entries = said.Entries
-		}
+		said, err := a.readEntries(autofill, skipMissing)
 		if errors.Is(err, keystead.ErrIncomplete) {
 			err = exit.WithHint(err, "run `keystead sync`, or pass --skip-missing to export all the rest")
 		}
@@ -206,10 +191,9 @@ func (a *app) exportCmd() *cobra.Command {
 		if err := a.finish(); err != nil {
 			return err
 		}
-		if format == kit.CSV && !a.flags.Changed("format") && slices.ContainsFunc(entries, exporter.HasFormula) {
+		if format == kit.CSV && !a.flags.Changed("format") && slices.ContainsFunc(said.Entries, exporter.HasFormula) {
 			return exit.Usagef("a value begins with =, +, - or @, so choose: --format csv-exact keeps it, for another password manager; --format csv alters it, for a spreadsheet")
 		}
-		said.Entries = entries
 		export, err := console.Interruptible(a.console, func() (*kit.Export, error) { return planExport(said, format, split) })
 		if err != nil {
 			return err
@@ -257,9 +241,44 @@ func (a *app) exportCmd() *cobra.Command {
 	cmd.Flags().StringVar(&format, "format", "kdbx", "kdbx, json or csv (implied by the file's name), or csv-exact for another password manager")
 	cmd.Flags().BoolVar(&split, "split", false, "go on in further files, each of at most 1 GiB")
 	cmd.Flags().BoolVar(&skipMissing, "skip-missing", false, "leave out, and name, the attachments that have not reached this device")
+	cmd.Flags().BoolVar(&autofill, "autofill-copy", false, "write only logins and one-time codes, as KDBX, for a phone's KeePass app to fill in from")
 	out.Register(cmd)
 	yesFlag(cmd, &yes)
 	return cmd
+}
+
+// exportFormat goes by the flags, and then by the file's name.
+func (a *app) exportFormat(name, format string, autofill bool) (string, error) {
+	switch ext := strings.ToLower(filepath.Ext(name)); {
+	case autofill && (format != kit.KDBX || a.flags.Changed("split") || slices.Contains([]string{".csv", ".json", ".xml"}, ext)):
+		return "", exit.Usagef("--autofill-copy writes one KDBX file")
+	case autofill:
+		return kit.AutofillCopy, nil
+	case ext == ".kdbx" && format != kit.KDBX:
+		return "", exit.Usagef("a file named .kdbx would pass for encrypted, so it takes no other format")
+	case a.flags.Changed("format") || ext == ".kdbx":
+	case ext == ".csv":
+		format = kit.CSV
+	case ext == ".xml":
+		return "", exit.Usagef("export writes KDBX, JSON or CSV, not XML")
+	case a.json || ext == ".json":
+		format = kit.JSON
+	}
+	if !slices.Contains([]string{kit.KDBX, kit.JSON, kit.CSV, kit.ExactCSV}, format) {
+		return "", exit.Usagef("--format is kdbx, json, csv or csv-exact")
+	}
+	return format, nil
+}
+
+func (a *app) readEntries(onlyLogins, skipMissing bool) (said keystead.Exported, err error) {
+	var entries daemon.Entries
+	if onlyLogins {
+		said, err = stream(a, daemon.ExportLogins, ops.None{}, ops.Streams{Out: &entries})
+	} else if said, err = stream(a, daemon.Export, skipMissing, ops.Streams{Out: &entries}); errors.Is(err, keystead.ErrDamaged) && errors.Is(a.attach(), keystead.ErrDamaged) {
+		return a.exportRemains()
+	}
+	said.Entries = entries
+	return said, err
 }
 
 func planExport(all keystead.Exported, format string, split bool) (*kit.Export, error) {

@@ -14,7 +14,15 @@ const exportBatch = 256
 // the two ends work at once and no frame has to hold all the attachments.
 // Its argument is that of ExportPartial, and it returns the rest of that one's result.
 var Export = define("export-partial", ops.NeedsKeys, func(_ context.Context, s *session, skipMissing bool) (keystead.Exported, error) {
-	all, err := s.vault.ExportPartial(skipMissing)
+	return s.sendEntries(s.vault.ExportPartial(skipMissing))
+})
+
+// ExportLogins is Export for the library's method of this name.
+var ExportLogins = define("export-logins", ops.NeedsKeys, func(_ context.Context, s *session, _ ops.None) (keystead.Exported, error) {
+	return s.sendEntries(s.vault.ExportLogins())
+})
+
+func (s *session) sendEntries(all keystead.Exported, err error) (keystead.Exported, error) {
 	entries := all.Entries
 	all.Entries = nil
 	// The entries are as good as the keys, so a client that has stopped reading loses them at a lock.
@@ -30,7 +38,7 @@ var Export = define("export-partial", ops.NeedsKeys, func(_ context.Context, s *
 		entries = entries[n:]
 	}
 	return all, err
-})
+}
 
 // Entries gathers what Export sends.
 type Entries []keystead.Entry

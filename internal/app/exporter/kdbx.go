@@ -37,24 +37,30 @@ const (
 // KDBXFields maps KeePass's standard fields to ours.
 var KDBXFields = map[string]string{"UserName": "username", "Password": "password", "URL": "url", "Notes": "notes"}
 
-// Argon2id as RFC 9106 advises where memory is short, so that a phone can open the file.
-const (
-	kdfMemory = 64 << 20
-	kdfPasses = 3
-	kdfLanes  = 4
-)
+// cost is that of Argon2id.
+type cost struct{ memory, passes uint64 }
+
+// exportCost is what RFC 9106 advises where memory is short, so that a phone can open the file.
+var exportCost = cost{memory: 64 << 20, passes: 3}
+
+const kdfLanes = 4
 
 const binIcon = 43
 
 // KDBX writes entries as a KeePass database, version 4, encrypted under password.
 func KDBX(w io.Writer, entries []keystead.Entry, password []byte) error {
+	return encrypt(w, database(entries, randomUUID), password, exportCost)
+}
+
+func randomUUID(keystead.Entry) kp.UUID { return kp.NewUUID() }
+
+func encrypt(w io.Writer, db *kp.Database, password []byte, c cost) error {
 	if len(password) == 0 {
 		return errors.New("a KeePass database needs a password")
 	}
-	db := database(entries)
 	db.Credentials = kp.NewPasswordCredentials(string(password))
 	kdf := db.Header.FileHeaders.KdfParameters
-	kdf.UUID, kdf.Memory, kdf.Iterations, kdf.Parallelism = kp.KdfArgon2id, kdfMemory, kdfPasses, kdfLanes
+	kdf.UUID, kdf.Memory, kdf.Iterations, kdf.Parallelism = kp.KdfArgon2id, c.memory, c.passes, kdfLanes
 	if err := db.LockProtectedEntries(); err != nil {
 		return err
 	}
@@ -100,13 +106,13 @@ func (f *folder) group(name string) kp.Group {
 	return g
 }
 
-func database(entries []keystead.Entry) *kp.Database {
+func database(entries []keystead.Entry, id func(keystead.Entry) kp.UUID) *kp.Database {
 	db := kp.NewDatabase(kp.WithDatabaseKDBXVersion40())
 	inner := db.Content.InnerHeader
 	var live, trash folder
 	for _, e := range entries {
 		title := e.Path[strings.LastIndexByte(e.Path, '/')+1:]
-		entry := version(kp.NewUUID(), title, e.Fields, e.Created, e.Modified)
+		entry := version(id(e), title, e.Fields, e.Created, e.Modified)
 		var history kp.History
 		for _, past := range e.History {
 			history.Entries = append(history.Entries, version(entry.UUID, title, past.Fields, e.Created, past.Time))

@@ -32,7 +32,7 @@ func TestPartsStayWithinTheLimitAndLoseNothing(t *testing.T) {
 	number := regexp.MustCompile(` \(\d+\)$`) // of a further stretch of history
 	for _, part := range parts(entries, limit) {
 		var asJSON bytes.Buffer
-		db := database(part)
+		db := database(part, randomUUID)
 		asXML, err := xml.MarshalIndent(db.Content, "", "\t")
 		if err != nil || JSON(&asJSON, part) != nil {
 			t.Fatal(err)

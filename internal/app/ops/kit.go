@@ -101,7 +101,11 @@ func ImportFrom(v *vault, r io.Reader, in FileImport) (kit.Imported, error) {
 
 // ExportTo is ExportFile with the data written to w.
 func ExportTo(v *vault, w io.Writer, in FileExport) (ExportedFile, error) {
-	all, err := v.ExportPartial(in.SkipMissing)
+	read := func() (keystead.Exported, error) { return v.ExportPartial(in.SkipMissing) }
+	if in.Format == kit.AutofillCopy {
+		read = v.ExportLogins
+	}
+	all, err := read()
 	if err != nil {
 		return ExportedFile{}, err
 	}
@@ -111,6 +115,9 @@ func ExportTo(v *vault, w io.Writer, in FileExport) (ExportedFile, error) {
 	}
 	if !in.DryRun {
 		err = export.Write(w, 0, []byte(in.Password))
+	}
+	if in.Format == kit.AutofillCopy {
+		all.Entries = export.Parts[0]
 	}
 	return ExportedFile{Records: len(all.Entries), Warnings: export.Warnings, Doubts: all.Doubts}, err
 }

@@ -49,6 +49,7 @@ var (
 	Paths       = method("paths", NeedsKeys, (*vault).Paths)
 	Search      = method("search", NeedsKeys, (*vault).Search)
 	SearchPaths = method("search-paths", NeedsKeys, (*vault).SearchPaths)
+	Labels      = method("labels", NeedsKeys, (*vault).Labels)
 	NearPaths   = method("near-paths", NeedsKeys, (*vault).NearPaths)
 	FieldValues = shaped(method("field-values", NeedsKeys, (*vault).FieldValues), newFieldValues)
 	Log         = method("log", NeedsKeys, (*vault).Log)

@@ -31,6 +31,7 @@ var plain = actions{
 		"events": typed((*call).events), "answer": typed((*call).answer), "start": typed((*call).start),
 		"create": typed((*call).create), "join": typed((*call).join), "unlock": typed((*call).unlock), "touch": typed((*call).touch),
 		"browse": typed((*call).browse), "record": typed((*call).record), "review": typed((*call).review),
+		"shelves": typed((*call).shelves), "forms": typed((*call).forms),
 		"lock": typed((*call).lock), "audit": typed((*call).audit), "is-weak": typed((*call).isWeak),
 		"reveal": typed((*call).reveal), "copy": typed((*call).copy), "save": typed((*call).save),
 		"code": typed((*call).code), "copy-code": typed((*call).copyCode), "copy-typed": typed((*call).copyTyped),

@@ -307,27 +307,57 @@ func logins(n int) (all []keystead.Entry) {
 	return all
 }
 
-func TestBrowsingGivesOnePageOfAShelf(t *testing.T) {
+func TestBrowsingGivesAWindowOnAShelf(t *testing.T) {
 	t.Parallel()
 	all := logins(252)
-	all[0].Archived, all[1].Trashed = true, true
-	all = append(all, keystead.Entry{Path: "gone", Fields: set{"password": "x"}, Trashed: true})
-	r := newRig(t, all...)
+	all[0].Archived, all[1].Trashed, all[200].Fields["favorite"] = true, true, "true"
+	r := newRig(t, append(all,
+		keystead.Entry{Path: "gone", Fields: set{"password": "x"}, Trashed: true},
+		keystead.Entry{Path: "Work/Old/wallet", Fields: set{"category": "payment_card", "cc_number": "SECRET", "brand": "Visa"}},
+		keystead.Entry{Path: "Work 2/user manual", Fields: set{"notes": "SECRET"}},
+	)...)
 	for in, want := range map[ops.Browsing]string{
-		{}:                              "250 50 Bücher/site00002",
-		{Page: -1}:                      "250 50 Bücher/site00002",
-		{Page: 9}:                       "250 50 Work/site00102",
+		{}:                              "252 80 Bücher/site00200",
+		{First: -1}:                     "252 80 Bücher/site00200",
+		{First: 1}:                      "252 80 Bücher/site00002",
+		{First: 999}:                    "252 80 Bücher/site00173",
 		{Words: "bucher user5@"}:        "1 1 Bücher/site00005",
+		{Words: "user"}:                 "252 80 Work 2/user manual",
 		{Words: "site00000"}:            "1 1 Work/site00000",
+		{Words: "visa"}:                 "1 1 Work/Old/wallet",
 		{Shelf: "archive"}:              "1 1 Work/site00000",
 		{Shelf: "trash", Words: "HOME"}: "1 1 Home/site00001",
 		{Words: "site00001"}:            "0 0 ",
+		{Shelf: "favorites"}:            "1 1 Bücher/site00200",
+		{Shelf: "card"}:                 "1 1 Work/Old/wallet",
+		{Shelf: "note"}:                 "1 1 Work 2/user manual",
+		{Shelf: "login"}:                "250 80 Bücher/site00200",
+		{Folder: "Work/"}:               "84 80 Work/site00003",
 	} {
 		var out ops.Browsed
-		r.do("browse", in, &out)
-		if got := fmt.Sprint(out.Total, len(out.Rows), " ", append(out.Rows, keystead.Record{})[0].Path); got != want {
+		if text := r.do("browse", in, &out); strings.Contains(text, "SECRET") {
+			t.Errorf("%+v gave a secret: %s", in, text)
+		}
+		if got := fmt.Sprint(out.Total, len(out.Rows), " ", append(out.Rows, ops.ListedRow{})[0].Path); got != want {
 			t.Errorf("%+v gave %q, want %q", in, got, want)
 		}
+	}
+	var shelved ops.Shelved
+	r.do("shelves", object{}, &shelved)
+	const want = "{map[:252 archive:1 card:1 favorites:1 login:250 note:1 trash:2] [{Bücher/ 84} {Home/ 83} {Work/ 84} {Work/Old/ 1} {Work 2/ 1}]}"
+	if got := fmt.Sprint(shelved); got != want {
+		t.Errorf("the shelves are %s, want %s", got, want)
+	}
+}
+
+func TestOnlyACardsOwnFormUncoversItsFields(t *testing.T) {
+	t.Parallel()
+	r := newRig(t,
+		keystead.Entry{Path: "card", Fields: set{"category": "card", "expYear": "2029", "number": "SECRET", "code": "SECRET", "pin": "SECRET", "city": "SECRET"}},
+		keystead.Entry{Path: "login", Fields: set{"password": "SECRET", "expYear": "SECRET"}},
+	)
+	if text := fmt.Sprint(r.record("card"), r.record("login")); strings.Contains(text, "SECRET") || r.record("card").Fields["expYear"].Text != "2029" {
+		t.Errorf("the records show as %s", text)
 	}
 }
 
@@ -343,7 +373,7 @@ func BenchmarkSearch(b *testing.B) {
 			var worst time.Duration
 			for b.Loop() {
 				start, out := time.Now(), ops.Browsed{}
-				if r.do("browse", ops.Browsing{Words: c.words}, &out); out.Total != c.found || len(out.Rows) != min(c.found, ops.PageSize) {
+				if r.do("browse", ops.Browsing{Words: c.words}, &out); out.Total != c.found || len(out.Rows) != min(c.found, ops.Window) {
 					b.Fatalf("found %d, in %d rows", out.Total, len(out.Rows))
 				}
 				worst = max(worst, time.Since(start))

@@ -11,7 +11,8 @@ import (
 func TestTheEditorAndTheList(t *testing.T) {
 	inHousehold(t, func(s *story) {
 		s.openLaptop()
-		s.each(copyFromACoveredBox, hideAnEmptiedBox, seeAnErrorInTheEditor, setRulesForFilling, findRecordsAsPeopleDo, getBackToTheListOnAPhone)
+		s.each(copyFromACoveredBox, hideAnEmptiedBox, seeAnErrorInTheEditor, setRulesForFilling, findRecordsAsPeopleDo,
+			onAPhone, copyAPasswordFromTheList, goBackStepByStep, getBackFromAnErasedRecord, readImportedCardsAndIdentities, makeACard, editANote, starAndFile, saveAnAutofillCopy, scrollALongList)
 	})
 }
 
@@ -24,7 +25,7 @@ func (s *story) boxHas(label, want string) {
 }
 
 // inPassword is the selector of a button beside the editor's password.
-const inPassword = ".edited:nth-child(2) button"
+const inPassword = ".edited[data-field=password] button"
 
 func copyFromACoveredBox(s *story) {
 	s.openNew("copied", "password", "stored")
@@ -44,14 +45,11 @@ func copyFromACoveredBox(s *story) {
 	s.TypeWithControl("v")
 	s.boxHas("Site", "cut out")
 
-	clipboardHas := func(want string) {
-		s.holds(fmt.Sprintf(`navigator.clipboard.readText().then(text => text === %q)`, want))
-	}
 	s.clickIn(inPassword, "Copy")
-	clipboardHas("stored")
+	s.clipboardHas("stored")
 	s.enter("Password", "new")
 	s.clickIn(inPassword, "Copy")
-	clipboardHas("new")
+	s.clipboardHas("new")
 	s.look("edit-copy")
 	s.click("Cancel")
 }
@@ -73,10 +71,10 @@ func hideAnEmptiedBox(s *story) {
 }
 
 func seeAnErrorInTheEditor(s *story) {
-	s.openNew("vanishing", "notes", "x")
+	s.openLoginWithNotes("vanishing", "x")
 	s.click("Edit")
 	s.laptop.run("purge", "vanishing", "--yes")
-	s.clickIn(".edited:nth-child(5) button", "Show")
+	s.clickIn(".edited[data-field=notes] button", "Show")
 	s.sees("not found")
 	s.look("edit-error")
 	s.clickIn(".toast button", "Close") // which the mouse would miss behind the backdrop
@@ -151,23 +149,4 @@ func findRecordsAsPeopleDo(s *story) {
 	s.holds(`/Deleted .*\d:\d\d:\d\d/.test(document.querySelector(".item")?.textContent)`)
 	s.look("trash")
 	s.shelf("")
-}
-
-func getBackToTheListOnAPhone(s *story) {
-	const listShows = `!!document.querySelector(".list")?.checkVisibility()`
-	s.openNew("narrow", "password", "x")
-	s.Resize(380, 760)
-	s.holds("!" + listShows)
-	s.holds("(history.back(), true)")
-	s.holds(listShows)
-	s.click("Devices")
-	s.holds("(history.back(), true)")
-	s.holds(listShows)
-
-	s.clickIn(".item .name", "narrow")
-	s.paneShows("narrow")
-	s.laptop.run("purge", "narrow", "--yes")
-	s.sees("That record has been erased")
-	s.click("‹ All records")
-	s.holds(listShows)
 }

@@ -44,7 +44,7 @@ func TestAStrayKeyReplacesNoHiddenValue(t *testing.T) {
 		s.click("Edit")
 		s.enter("Password", " ")
 		s.enter("Notes", webdriver.Enter)
-		s.clickIn(".edited:nth-child(5) button", "Show")
+		s.clickIn(".edited[data-field=notes] button", "Show")
 		s.holds(element("label", "Notes") + `.control.value.startsWith("one")`)
 		s.insert("Notes", "three\n")
 		s.click("Save")
@@ -87,7 +87,7 @@ func TestAKeyActsOnTheRowThatHasTheFocus(t *testing.T) {
 	inHousehold(t, func(s *story) {
 		s.laptop.set("mail", "the mail's password")
 		signal := s.openBank()
-		s.holds(`(navigator.clipboard.writeText = async text => window.copied = text, true)`)
+		s.holds(`(window.copied = "", navigator.clipboard.write = ([item]) => item.getType("text/plain").then(b => b.text()).then(text => window.copied += text), true)`)
 		s.Type("/mail")
 		s.holds(`document.querySelector(".item").value === "mail"`)
 		s.Type(arrowDown + "c")
@@ -95,7 +95,7 @@ func TestAKeyActsOnTheRowThatHasTheFocus(t *testing.T) {
 		s.holds(`document.querySelector(".toast").textContent.startsWith("Copied from mail.")`)
 
 		// The rows of the last search are not the ones that are meant.
-		s.holds(`(window.copied = "", navigator.clipboard.writeText = async text => window.copied += text, true)`)
+		s.holds(`(window.copied = "", true)`)
 		resume := suspended(s.T, signal)
 		s.Type("/bank" + arrowDown + "c")
 		resume()

@@ -45,14 +45,14 @@ func (s *story) insert(label, text string) {
 
 func TestTheEditorSavesNoLineEndThatWasNotMeant(t *testing.T) {
 	inHousehold(t, func(s *story) {
-		for field, value := range map[string]string{"notes": "one\r\ntwo\r\n", "untouched": " a\rb\xff\n"} {
+		for field, value := range map[string]string{"url": "bank.example", "notes": "one\r\ntwo\r\n", "untouched": " a\rb\xff\n"} {
 			_, err := s.laptop.try(value, "set", "bank", "--field", field)
 			must(s.T, err)
 		}
 		s.openLaptop()
 		s.find("bank", "bank")
 		s.click("Edit")
-		s.clickIn(".edited:nth-child(5) button", "Show")
+		s.clickIn(".edited[data-field=notes] button", "Show")
 		s.holds(element("label", "Notes") + `.control.value !== ""`)
 		s.insert("Notes", "three\n")
 		for name, typed := range map[string]string{"pin": "1234" + webdriver.Enter, "key": "a" + webdriver.Enter + "b" + webdriver.Enter} {
@@ -88,8 +88,10 @@ func (s *story) outcome(submit string) string {
 	return text
 }
 
+// shelf empties the search, and chooses a shelf.
 func (s *story) shelf(name string) {
-	s.holds(fmt.Sprintf(`(e => (document.getElementById("search").value = "", e.value = %q, e.dispatchEvent(new Event("change"))))(document.querySelector("select"))`, name))
+	s.Helper()
+	s.holds(fmt.Sprintf(`(document.getElementById("search").value = "", document.querySelector('.shelves [value=%q]').click(), true)`, name))
 }
 
 func TestADialogActsOnlyOnWhatItShowed(t *testing.T) {
@@ -156,7 +158,7 @@ func TestADialogActsOnlyOnWhatItShowed(t *testing.T) {
 		// With nothing in between, each does its work.
 		s.phone.run("rm", "old")
 		s.click("Erase", "Erase")
-		s.sees("Nothing here matches")
+		s.sees("The trash is empty")
 		s.shelf("")
 		s.find("bank", "bank")
 		s.click("Remove", "Remove")

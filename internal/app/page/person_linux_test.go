@@ -252,7 +252,14 @@ func (p person) read(selector string) (text string) {
 	return text
 }
 
-// look checks that nothing is too wide for a narrow window. If KEYSTEAD_SCREENSHOTS names a folder, it leaves pictures there.
+// unfitForAThumb is an expression for the controls that are too small to press, would make an iPhone zoom, or have no name for a screen reader.
+const unfitForAThumb = `[...document.querySelectorAll("button, input, select, textarea, summary")].filter(e => {
+	const {width, height} = (e.closest(".choice") ?? e).getBoundingClientRect(), isBox = e.matches("input, select, textarea");
+	const name = e.ariaLabel || (isBox ? e.labels[0] : e)?.textContent;
+	return e.checkVisibility() && (Math.min(width, height) < 43.5 || isBox && parseFloat(getComputedStyle(e).fontSize) < 16 || !name);
+}).map(e => e.outerHTML).join()`
+
+// look checks that a screen suits a phone. If KEYSTEAD_SCREENSHOTS names a folder, it leaves pictures there.
 func (p person) look(name string) {
 	p.Helper()
 	folder := os.Getenv("KEYSTEAD_SCREENSHOTS")
@@ -265,6 +272,7 @@ func (p person) look(name string) {
 	p.Resize(380, 760)
 	shoot("narrow", "dark")
 	p.holds(`[...document.querySelectorAll("html, main, dialog, .record")].every(e => e.scrollWidth <= e.clientWidth)`)
+	p.until("the controls of "+name, func() error { return p.Is(unfitForAThumb, "") })
 	p.Resize(1200, 760)
 	shoot("wide", "dark")
 	shoot("wide", "light")

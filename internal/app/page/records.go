@@ -9,6 +9,7 @@ import (
 	"unicode/utf8"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/kinds"
 	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/kit"
 )
@@ -58,7 +59,11 @@ type record struct {
 	keystead.Record
 	Fields  map[string]text `json:"fields"`
 	History []value         `json:"history"`
+	Kind    kinds.Kind      `json:"kind"`
+	Form    []kinds.Place   `json:"form"`
 }
+
+func (c *call) forms(ops.None) (map[kinds.Kind][]kinds.Place, error) { return kinds.Blank(), nil }
 
 // shownRecord names a record by its ID, if the tab has that yet, and by the path at which it last saw it.
 type shownRecord struct{ Path, ID string }
@@ -103,6 +108,13 @@ func (c *call) record(in struct {
 	out := record{Fields: map[string]text{}}
 	for name := range r.Fields {
 		out.Fields[name] = c.hideField(r, history, name)
+	}
+	out.Kind = ops.KindOf(r)
+	out.Form = kinds.Form(out.Kind, r.Fields)
+	for _, place := range out.Form {
+		if value, has := r.Fields[place.Name]; has && place.Open && utf8.ValidString(value) {
+			out.Fields[place.Name] = text{Text: value, Mark: out.Fields[place.Name].Mark}
+		}
 	}
 	r.Fields = nil
 	if out.Record = r; in.History {
@@ -209,6 +221,10 @@ func (c *call) undelete(in shownRecord) (keystead.Edit, error) {
 
 func (c *call) browse(in ops.Browsing) (ops.Browsed, error) {
 	return ops.Browse.Peek(c.ctx, c.client, in)
+}
+
+func (c *call) shelves(in ops.None) (ops.Shelved, error) {
+	return ops.Shelves.Peek(c.ctx, c.client, in)
 }
 
 func (c *call) audit(in ops.None) ([]kit.Risk, error) { return ops.Audit.Peek(c.ctx, c.client, in) }

@@ -72,7 +72,7 @@ func renameIntoAFolder(s *story) {
 }
 
 func keepLineEnds(s *story) {
-	s.openNew("mixed", "notes", "a\r\nb\nc\rd")
+	s.openLoginWithNotes("mixed", "a\r\nb\nc\rd")
 	s.click("Edit")
 	s.showNotes()
 	s.holds(`(e => (e.focus(), e.select(), document.execCommand("delete") && document.execCommand("undo")))(` + element("label", "Notes") + `.control)`)
@@ -152,7 +152,7 @@ func (s *story) wantConflict(path string, want bool) {
 }
 
 func editWhatWasShownLater(s *story) {
-	s.openNew("later", "notes", "first")
+	s.openLoginWithNotes("later", "first")
 	s.click("Edit")
 	s.laptop.setField("later", "notes", "second")
 	s.showNotes()
@@ -172,7 +172,7 @@ func editWhileHistoryIsPurged(s *story) {
 }
 
 func editWhatWasNeverShown(s *story) {
-	s.openNew("unseen", "notes", "first")
+	s.openLoginWithNotes("unseen", "first")
 	s.click("Edit")
 	s.showNotes()
 	s.laptop.setField("unseen", "notes", "second")

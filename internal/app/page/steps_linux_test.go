@@ -47,9 +47,16 @@ func (s *story) openNew(path, field, value string) {
 	s.find(path, path)
 }
 
+// openLoginWithNotes makes a record whose editor leaves the notes hidden, as that of a bare note does not.
+func (s *story) openLoginWithNotes(path, notes string) {
+	s.Helper()
+	s.laptop.set(path, "x")
+	s.openNew(path, "notes", notes)
+}
+
 func (s *story) showNotes() {
 	s.Helper()
-	s.clickIn(".edited:nth-child(5) button", "Show")
+	s.clickIn(".edited[data-field=notes] button", "Show")
 	s.holds(element("label", "Notes") + `.control.value !== ""`)
 }
 

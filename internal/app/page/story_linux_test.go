@@ -324,12 +324,8 @@ func (s *story) acceptItsHeldEdit() {
 }
 
 func (s *story) changeWhatItKnew() {
-	shelve := func(name string) {
-		s.holds(fmt.Sprintf(`Object.assign(document.querySelector(".head select"), {value: %q}).dispatchEvent(new Event("change"))`, name))
-	}
 	s.click("Records")
-	s.holds(`Object.assign(document.getElementById("search"), {value: ""}).dispatchEvent(new Event("input"))`)
-	shelve("audit")
+	s.shelf("audit")
 	s.sees(`known to the removed device "phone"`)
 	s.clickIn(".rows button", "Library")
 	s.sees("library.example")
@@ -338,7 +334,7 @@ func (s *story) changeWhatItKnew() {
 	s.holds(`/exposed/.test(document.querySelector(".rows").textContent) && !/Library/.test(document.querySelector(".rows").textContent)`)
 	s.laptop.set("Library", "quiet please")
 	s.holds(`/Libraryexposed/.test(document.querySelector(".rows").textContent)`)
-	shelve("")
+	s.shelf("")
 }
 
 func (s *story) confirmOnTheDesktop() {

@@ -33,13 +33,19 @@ interface Marked {
   conflicts?: string[];
   held?: string[];
 }
-type Listed = Marked & { login: string };
+type Kind = "login" | "card" | "identity" | "note";
+type Place = { name: string; label?: string; keyboard?: string; example?: string; open?: boolean; main?: boolean };
+type Listed = Marked & { login?: string; site?: string; about: string; kind: Kind; favorite: boolean; main: Place | null };
+type Folder = { path: string; count: number };
+type Shelved = { counts: Record<string, number>; folders: List<Folder> };
 interface VaultRecord extends Marked {
   version: string;
   fields: Record<string, Shown>;
   attachments?: { name: string; size: number }[];
   doubts?: List<Doubt>;
   history: List<Value>;
+  kind: Kind;
+  form: Place[];
 }
 
 type Conflict = { path: string; field: string; version: string; values: Value[] };
@@ -118,6 +124,7 @@ type Newcomer = { name: string; check: string; returning?: boolean; removed?: st
 type NewDevice = { name: string; passphrase: string };
 type Risk = { path: string; kind: "exposed" | "reused" | "weak" | "old"; detail: string };
 type ShownRecord = { path: string; id: string };
+type Recipe = { words?: number; length?: number; no_lower?: boolean; no_upper?: boolean; no_symbols?: boolean };
 type Versioned = { version: string; name: string };
 type Imported = { format: string; added: number; renamed: number; duplicates: number; updated?: string[]; warnings: List<string> };
 type ServerPlan = {
@@ -154,7 +161,9 @@ interface Actions {
   lock: [Nothing, Nothing];
   touch: [Nothing, Nothing];
 
-  browse: [{ words: string; shelf: string; page: number }, { total: number; page: number; first: number; rows: List<Listed> }];
+  browse: [{ words: string; shelf: string; folder: string; first: number }, { total: number; first: number; rows: List<Listed> }];
+  shelves: [Nothing, Shelved];
+  forms: [Nothing, Record<Kind, Place[]>];
   "search-paths": [string, List<string>];
   audit: [Nothing, Risk[]];
   record: [ShownRecord & { history: boolean }, VaultRecord];
@@ -163,7 +172,7 @@ interface Actions {
   "copy-typed": [string, { text: string; seconds: number }];
   code: [ShownRecord, { code: string; seconds_left: number; doubtful: boolean }];
   "copy-code": [ShownRecord, { code: string; seconds_left: number; doubtful: boolean }];
-  generate: [{ words?: number }, string];
+  generate: [Recipe, string];
   save: [ShownRecord & { seen: Record<string, string>; set: Record<string, string>; unset: string[]; base: string }, string];
   "move-version": [Versioned, string];
   "archive-version": [{ version: string; archived: boolean }, string];
@@ -183,7 +192,7 @@ interface Actions {
   overview: [Nothing, Overview];
   sync: [string, Nothing];
   "last-sync": [Nothing, { unheard: string[]; left: { mailboxes: number; needed: number } | null }];
-  doctor: [string, { name: string; ok: boolean; detail: string; hint: string }[]];
+  doctor: [string, { name: string; ok: boolean; detail: string; hint: string; remedy: string }[]];
   acknowledge: [string, Nothing];
   proof: [string, Nothing];
   invite: [Nothing, Newcomer, { code: string; qr: boolean[][] } | { question: string; newcomer: Newcomer }];

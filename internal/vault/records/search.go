@@ -64,9 +64,9 @@ func matching(query string) func(*Merged) bool {
 	}
 }
 
-// isOpenToSearch leaves out what a search would give away a few letters at a time. A passkey's site and account are no secret.
+// isOpenToSearch leaves out what a search would give away a few letters at a time. A passkey's site and account are no secret, nor is a card's brand.
 func isOpenToSearch(field string) bool {
-	return !IsSecret(field) || field == "KPEX_PASSKEY_RELYING_PARTY" || field == "KPEX_PASSKEY_USERNAME"
+	return !IsSecret(field) || field == "KPEX_PASSKEY_RELYING_PARTY" || field == "KPEX_PASSKEY_USERNAME" || field == "brand" || field == "cardType"
 }
 
 // isNeverSearched goes by a part of the name, since imports keep passwords, one-time-code keys and passkeys under many.

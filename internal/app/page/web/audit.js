@@ -3,11 +3,12 @@
 import { call } from "./api.js";
 import { badge, h, named } from "./dom.js";
 
-const pageSize = 50;
+/** How many rows an answer has: as many as one of "browse", which is ops.Window. */
+export const windowSize = 80;
 
 /** @typedef {{path: string, risks: Risk[]}} AtRisk */
 
-/** An audit of a large vault takes seconds, so searching and turning pages use the last one. */
+/** An audit of a large vault takes seconds, so searching and scrolling use the last one. */
 export function auditShelf() {
   /** @type {Promise<Risk[]> | null} */
   let last = null;
@@ -15,7 +16,7 @@ export function auditShelf() {
     forget() {
       last = null;
     },
-    /** Answers as the action "browse" does. @param {{words: string, page: number}} asked */
+    /** Answers as the action "browse" does. @param {{words: string, first: number}} asked */
     async browse(asked) {
       last ??= call("audit", {});
       const found = asked.words.trim() ? new Set(await call("search-paths", asked.words)) : null;
@@ -24,9 +25,8 @@ export function auditShelf() {
       for (const risk of await last) {
         if (!found || found.has(risk.path)) byPath.set(risk.path, [...(byPath.get(risk.path) ?? []), risk]);
       }
-      const page = Math.max(0, Math.min(asked.page, Math.ceil(byPath.size / pageSize) - 1));
-      const first = page * pageSize;
-      return { total: byPath.size, page, first, rows: [...byPath].slice(first, first + pageSize).map(([path, risks]) => ({ path, risks })) };
+      const first = Math.max(0, Math.min(asked.first, byPath.size - windowSize));
+      return { total: byPath.size, first, rows: [...byPath].slice(first, first + windowSize).map(([path, risks]) => ({ path, risks })) };
     },
   };
 }
@@ -35,10 +35,8 @@ export function auditShelf() {
 const tones = { exposed: "alarm", reused: "warning", weak: "warning", old: "info" };
 
 /** @param {AtRisk} record */
-export const reasons = ({ path, risks }) =>
-  h(
-    "span",
-    "lines reasons",
-    named(path),
-    risks.map(({ kind, detail }) => h("small", {}, badge(tones[kind], kind), " ", named(detail))),
-  );
+export function reasons({ path, risks }) {
+  const details = risks.map(({ detail }) => detail).join("; ");
+  const title = h("span", "title", [named(path), risks.map(({ kind }) => badge(tones[kind], kind))]);
+  return h("span", "lines", title, h("small", { className: "reasons", title: details }, named(details)));
+}

@@ -1,7 +1,8 @@
 // What the owner must see in every section.
 
+import { forTerminal } from "./advice.js";
 import { button } from "./controls.js";
-import { commands, h, note, p, row } from "./dom.js";
+import { h, note, row } from "./dom.js";
 import { pairAgain } from "./membership.js";
 import { doubts } from "./standing.js";
 import { syncNow } from "./sync.js";
@@ -12,7 +13,7 @@ import { sentence } from "./words.js";
 
 const bySyncing = "Switch on another of your devices, and sync. If it is gone for good, remove it under Devices.";
 
-/** How this page ends each doubt. The library's advice is for a terminal, and one that is not listed here has only that. @type {Record<string, [string, Step]>} */
+/** How this page ends each doubt. The library's advice is for a terminal. @type {Record<string, [string, Step]>} */
 const cures = {
   restored: [bySyncing, "sync"],
   "restored-sponsor": [bySyncing, "sync"],
@@ -20,6 +21,10 @@ const cures = {
   behind: [bySyncing, "sync"],
   unopened: [bySyncing, "sync"],
   "no-history": [bySyncing, "sync"],
+  unmet: [bySyncing, "sync"],
+  rotted: ["Switch on another of your devices, and sync: it has a sound copy.", "sync"],
+  attachments: ["Sync while a device that has them is online. If none is left, remove the attachment from its record.", "sync"],
+  "newer-format": ["Update Keystead here. If the device that wrote them is not in your hands, remove it under Devices.", "sync"],
   "no-key": ["Unlock another of your devices, and sync.", "sync"],
   unpaired: ["Devices says who removed it.", "join"],
   moved: ["To follow, pair it with a device that has moved.", "join"],
@@ -33,7 +38,7 @@ const cures = {
 
 /** @param {Doubt[]} all @returns {Banner} */
 function ofDoubts(all) {
-  const known = all.map((d) => cures[d.reason]).filter((cure) => !!cure);
+  const known = all.map((d) => cures[d.reason] ?? /** @type {const} */ ([bySyncing, "sync"]));
   const text = [...new Set([...all.map((d) => sentence(d.what)), ...known.map(([how]) => how)])].join(" ").trim();
   return { tone: "warning", text, steps: [...new Set(known.map(([, step]) => step))], advice: all.map((d) => sentence(d.next)) };
 }
@@ -62,13 +67,5 @@ export function drawBanner({ tone, text, steps = [], advice }, go) {
     join: pairAgain,
     review: () => button("See what to do", () => go("Review")),
   };
-  const forTerminal =
-    advice &&
-    h(
-      "details",
-      {},
-      h("summary", {}, "The full advice, for a terminal"),
-      advice.map((next) => p(commands(next))),
-    );
-  return note(tone, h("div", {}, commands(text), forTerminal), steps.length > 0 && row(steps.map((step) => buttons[step]())));
+  return note(tone, h("div", {}, text, advice && forTerminal(advice)), steps.length > 0 && row(steps.map((step) => buttons[step]())));
 }

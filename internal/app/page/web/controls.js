@@ -1,8 +1,14 @@
 // Buttons, forms and dialogs. Each runs its work once at a time, and shows what went wrong.
 
+import { withoutCommands } from "./advice.js";
 import { isGivenUp, Unsure } from "./api.js";
-import { fill, h, hint, note, row } from "./dom.js";
+import { stepIn, stepOut } from "./back.js";
+import { fill, h, hint, note, row, unseen } from "./dom.js";
+import { icon } from "./icons.js";
 import { sentence } from "./words.js";
+
+/** Whether the focus in a box would bring up a keyboard that hides half the screen. */
+export const isTouched = () => matchMedia("(pointer: coarse)").matches;
 
 export const toasts = h("div", { id: "toasts", role: "status" });
 
@@ -19,7 +25,7 @@ export function clearToasts() {
 
 /** @param {Child} text @param {"good" | "warning" | "alarm"} tone */
 export function toast(text, tone = "good") {
-  const shown = h("div", `toast ${tone}`, text);
+  const shown = h("div", `toast ${tone}`, h("div", {}, text));
   placeToasts();
   clearToasts();
   toasts.append(shown);
@@ -31,7 +37,7 @@ export function toast(text, tone = "good") {
 /** Words an error, unless it only says that the page itself gave up. @param {unknown} error */
 export function explain(error) {
   if (isGivenUp(error)) return "";
-  return sentence(error instanceof Error ? error.message : String(error));
+  return sentence(withoutCommands(error instanceof Error ? error.message : String(error)));
 }
 
 /** @param {unknown} error */
@@ -51,14 +57,30 @@ async function whileBusy(control, work, failed) {
   control.ariaBusy = null;
 }
 
+/** @type {WeakSet<Element>} */
+const takeEveryTap = new WeakSet();
+
+/** Marks a button that changes nothing in the vault, so that it can be pressed in quick succession. @param {HTMLButtonElement} control */
+export function harmless(control) {
+  takeEveryTap.add(control);
+  return control;
+}
+
 /** @param {Child} text @param {() => unknown} work @param {string} className @param {string} key a letter that presses it */
 export function button(text, work, className = "", key = "") {
   const control = h("button", { type: "button", className, name: key }, text);
   // A list may close up under the first click, and the second would then settle the next item.
-  control.onclick = (event) => event.detail <= 1 && whileBusy(control, work, report);
+  control.onclick = (event) => (event.detail <= 1 || takeEveryTap.has(control)) && whileBusy(control, work, report);
   if (key) Object.assign(control, { ariaKeyShortcuts: key, title: `Key: ${key}` });
   return control;
 }
+
+/** What a button shows as a drawing, and says to a screen reader. @param {import("./icons.js").Icon} drawn @param {string} verb @param {string} object */
+export const face = (drawn, verb, object = "") => [icon(drawn), unseen(verb + object)];
+
+/** A button that is only a drawing. @param {import("./icons.js").Icon} drawn @param {string} verb @param {string} object @param {() => unknown} work */
+export const tool = (drawn, verb, object, work, key = "") =>
+  Object.assign(button(face(drawn, verb, object), work, "tool", key), { title: key ? `${verb} (key: ${key})` : verb });
 
 /** The button that a letter presses. @param {string} key */
 export const withKey = (key) => [...document.querySelectorAll("button")].find((b) => b.ariaKeyShortcuts === key);
@@ -78,11 +100,14 @@ export function coalesced(work) {
   };
 }
 
+/** A phone's keyboard would otherwise mend what is typed, and learn it. */
+export const asTyped = /** @type {const} */ ({ autocomplete: "off", autocapitalize: "off", autocorrect: false, spellcheck: false });
+
 /** @param {Partial<HTMLInputElement>} properties */
-export const input = (properties = {}) => h("input", { autocomplete: "off", autocapitalize: "off", spellcheck: false, ...properties });
+export const input = (properties = {}) => h("input", { ...asTyped, ...properties });
 export const passwordInput = (required = true) => input({ type: "password", required });
 
-export const paperKeyInput = () => h("textarea", { required: true, rows: 3, autocomplete: "off", spellcheck: false });
+export const paperKeyInput = () => h("textarea", { required: true, rows: 3, ...asTyped });
 
 /** @param {string} text @param {HTMLElement} control @param {string} help */
 export const field = (text, control, help = "") => h("label", "field", h("span", {}, text), control, help && hint(help));
@@ -96,12 +121,13 @@ export const choice = (box, ...text) => h("label", "choice", box, h("span", {}, 
 export function form({ body, submit, danger, run, others }) {
   const failure = h("div", { role: "alert" });
   const send = h("button", { type: "submit", className: danger ? "danger" : "primary" }, submit);
-  const node = h("form", "stack", body, failure, row(send, others));
+  const node = h("form", "stack", body, failure, h("div", "row actions", send, others));
   node.onsubmit = (event) => {
     event.preventDefault();
     fill(failure);
     whileBusy(send, run, (error) => {
       fill(failure, explain(error) && note("alarm", explain(error)));
+      failure.scrollIntoView({ block: "nearest" });
       if (error instanceof Unsure && !node.isConnected) report(error); // The screen has changed under it.
     });
   };
@@ -133,18 +159,23 @@ addEventListener("beforeunload", (event) => {
   if (stake()) event.preventDefault();
 });
 
+let opened = 0;
+
 /** Opens a dialog. Its signal ends when it closes. @param {Child} title */
 export function dialog(title) {
   const closed = new AbortController();
   const node = h("dialog");
-  node.setAttribute("aria-labelledby", "dialog-title");
+  const id = `dialog-title-${++opened}`;
+  node.setAttribute("aria-labelledby", id);
   const close = () => {
     node.close();
     node.remove();
     if (node.contains(toasts)) placeToasts();
     closed.abort();
     dialogs.delete(box);
+    stepOut(node);
   };
+  stepIn(node, () => (box.stake() ? toast("Use the buttons here to finish or to cancel.") : close()));
   node.onclose = () => (dialogs.has(box) && box.stake() ? node.showModal() : close());
   document.body.appendChild(node).showModal();
   const box = {
@@ -155,9 +186,9 @@ export function dialog(title) {
     signal: closed.signal,
     /** Replaces what it shows. The focus starts on no button that does something. @param {Child[]} children */
     show(...children) {
-      const heading = h("h2", { id: "dialog-title", tabIndex: -1 }, title);
+      const heading = h("h2", { id, tabIndex: -1 }, title);
       fill(node, h("div", "stack", heading, children), node.contains(toasts) && toasts);
-      const first = node.querySelector("input, textarea, select");
+      const first = node.querySelector(isTouched() ? "input:not([type=file])[required]" : "input, textarea, select");
       (first instanceof HTMLElement ? first : heading).focus();
     },
   };

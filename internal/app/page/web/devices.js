@@ -1,5 +1,6 @@
 // The devices, how lately each was heard, and what connects them.
 
+import { forTerminal, remedyInWords, withoutCommands } from "./advice.js";
 import { call, deadline } from "./api.js";
 import { ask, button, tell } from "./controls.js";
 import { badge, commands, h, hint, keep, named, note, p, row, since } from "./dom.js";
@@ -8,13 +9,22 @@ import { pair } from "./pair.js";
 import { lastChanges } from "./recent.js";
 import { connections, peers } from "./standing.js";
 import { syncNow } from "./sync.js";
+import { hasCommand } from "./where.js";
 import { count, sentence } from "./words.js";
 
 async function diagnose() {
   const checks = await call("doctor", deadline());
-  const lines = checks.map((c) =>
-    h("div", {}, row(c.ok ? badge("good", "ok") : badge("alarm", "failed"), h("h3", {}, c.name)), hint(c.detail), !c.ok && p(commands(c.hint))),
-  );
+  const lines = checks
+    .toSorted((a, b) => Number(a.ok) - Number(b.ok))
+    .map((c) =>
+      h(
+        "div",
+        {},
+        row(c.ok ? badge("good", "ok") : badge("alarm", "failed"), h("h3", {}, c.name)),
+        hint(withoutCommands(c.detail)),
+        !c.ok && (c.hint && !/keystead|--/.test(c.hint) ? p(sentence(c.hint)) : [p(remedyInWords(c.remedy)), forTerminal([c.hint])]),
+      ),
+    );
   tell("What stands in the way", lines);
 }
 
@@ -103,10 +113,10 @@ export function devicesView() {
       "sheet stack",
       h("div", "spread", h("h1", {}, "Devices"), row(button("Sync now", syncNow), button("Pair a device", pair, "primary"))),
       notes,
+      h("h2", "unseen", "Your devices"),
       devices,
       hint("Devices that are in step show the same words: ", fingerprint),
-      h("h2", {}, "Browsers"),
-      browsers,
+      hasCommand && [h("h2", {}, "Browsers"), browsers],
       h("div", "spread", h("h2", {}, "Connections"), button("Find what is in the way", diagnose, "quiet")),
       paths,
       h("h2", {}, "Pairings and removals"),
@@ -115,7 +125,7 @@ export function devicesView() {
     refresh(o) {
       const alone = peers(o).length === 0 && "If this device is lost, so is the vault. Pair a second one.";
       const unheard = !alone && peers(o).every((d) => !d.last_heard && d.behind) && "No other device has confirmed that it holds the vault.";
-      keep(notes, [alone, unheard, o.erasing && sentence(o.erasing.what)].filter(Boolean), (text) => note("warning", text));
+      keep(notes, [alone, unheard, o.erasing && sentence(withoutCommands(o.erasing.what))].filter(Boolean), (text) => note("warning", text));
       const rank = (/** @type {Device} */ d) => (d.self ? 0 : d.state === "removed" ? 2 : 1);
       keep(
         devices,

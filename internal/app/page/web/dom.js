@@ -33,6 +33,8 @@ export const badge = (tone, ...children) => h("span", `badge ${tone}`, children)
 export const note = (tone, ...children) => h("div", `note ${tone}`, children);
 /** Somebody's own text, kept from reordering the words around it. @param {string} text */
 export const named = (text) => h("bdi", "name", text);
+/** Words for a screen reader alone. @param {string} text */
+export const unseen = (text) => h("span", "unseen", text);
 /** Advice, with its `commands` set apart. @param {string} text */
 export const commands = (text) => text.split("`").map((part, i) => (i % 2 ? h("code", {}, part) : part));
 /** @param {List<Child>} items */

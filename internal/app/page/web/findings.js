@@ -1,8 +1,9 @@
 // Alarms and questions, each with what is safe and a button for the next step.
 
+import { forTerminal, remedyInWords } from "./advice.js";
 import { call, download } from "./api.js";
 import { ask, button, toast } from "./controls.js";
-import { badge, commands, h, hint, named, note, p, row, since } from "./dom.js";
+import { badge, h, hint, named, note, p, row, since } from "./dom.js";
 import { approve, overrule, pairAgain, remove, renew } from "./membership.js";
 import { lastChanges } from "./recent.js";
 import { syncNow } from "./sync.js";
@@ -44,7 +45,14 @@ function nextStep(f, devices, go) {
     case "sync":
       if (f.kind === "restored")
         return ["Switch on another of your devices, and sync. This one needs no new keys.", button("Sync now", syncNow, "primary")];
-      if (f.kind !== "stale") return [commands(f.next), button("Sync now", syncNow, "primary")];
+      if (f.kind === "removed") return ["Sync, and then approve this device under Devices on a paired one.", button("Sync now", syncNow, "primary")];
+      if (f.kind === "contested")
+        return [
+          "Sync every device. Then bring back what was erased, with the paper key, and look at the held edits.",
+          button("Sync now", syncNow, "primary"),
+          those.map(lastChanges),
+        ];
+      if (f.kind !== "stale") return [remedyInWords(f.remedy), button("Sync now", syncNow, "primary")];
       return ["Switch that device on and let it sync. If it is gone for good, remove it.", button("Sync now", syncNow, "primary"), removals(first)];
     case "acknowledge":
       if (f.kind === "restored")
@@ -75,9 +83,13 @@ function nextStep(f, devices, go) {
     case "send-proof":
       return ["Send the proof to whoever publishes your server list. It holds no secret."];
     case "change-servers":
+      if (f.kind === "membership") return ["If you want the other list, set it again.", button("Change the servers", () => go("Tools"))];
       return ["If it lasts, ask its operator for more room, or use another server list.", button("Change the servers", () => go("Tools"))];
+    case "upgrade":
+      if (those.length > 1) return ["Update Keystead on this device. If the other is not in your hands, remove it.", removals(those.slice(1))];
+      return ["Update Keystead on that device, and let it sync. If it is gone, remove it.", removals(first)];
     default:
-      return [commands(f.next)];
+      return [f.remedy ? remedyInWords(f.remedy) : "Nothing. You can dismiss this."];
   }
 }
 
@@ -100,9 +112,16 @@ export function findingCard(f, devices, go) {
     `card stack finding ${f.severity}`,
     row(badge(f.severity, f.severity === "info" ? "notice" : f.severity), h("h2", {}, titles.get(f.kind) ?? f.kind), hint(since(f.last))),
     p(f.what),
-    h("dl", {}, h("dt", {}, "What is safe"), h("dd", {}, f.safe), h("dt", {}, "Next step"), h("dd", {}, next)),
+    h(
+      "dl",
+      {},
+      h("dt", {}, "What is safe"),
+      h("dd", {}, f.safe.replace("Reads exit 7 until", "Records are marked as in doubt until")),
+      h("dt", {}, "Next step"),
+      h("dd", {}, next),
+    ),
     row(buttons, f.has_proof && button("Save the proof", () => download("keystead-proof.txt", "proof", f.id)), ending()),
-    f.next && h("details", {}, h("summary", {}, "The full advice, for a terminal"), p(commands(f.next))),
+    forTerminal([f.next]),
   );
 }
 

@@ -1,13 +1,14 @@
 // Follows the daemon's state, and shows the screen for it.
 
 import { call, cancelCalls, hasCode } from "./api.js";
-import { onBack } from "./back.js";
-import { clearToasts, closeDialogs, explain, toast, toasts } from "./controls.js";
+import { forgetSteps } from "./back.js";
+import { clearToasts, closeDialogs, explain, isTouched, toast, toasts } from "./controls.js";
 import { fill } from "./dom.js";
 import { endedScreen, lockedScreen, lockingScreen, silentScreen, startingScreen, stoppedScreen } from "./screens.js";
 import { openSession } from "./session.js";
 import { setupScreen } from "./setup.js";
 import { shell } from "./shell.js";
+import { forgetFolders } from "./shelves.js";
 
 /** @typedef {{node: HTMLElement, refresh?: () => unknown}} Screen */
 
@@ -26,13 +27,14 @@ let putAway = [];
 function show(name, make) {
   if (shown.name === name) return false;
   cancelCalls();
-  onBack(() => {}); // It would keep the last screen, and what that showed, in memory.
+  forgetSteps(); // They would keep the last screen, and what that showed, in memory.
+  forgetFolders();
   const cost = closeDialogs();
   if (cost) toast(cost, "alarm").classList.add("lasting");
   clearToasts();
   [shown, putAway] = [{ name, ...make() }, []];
   fill(document.body, shown.node, toasts);
-  shown.node.querySelector("input")?.focus();
+  if (name !== "open" || !isTouched()) shown.node.querySelector("input")?.focus();
   return true;
 }
 

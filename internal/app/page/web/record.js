@@ -1,32 +1,37 @@
 // The record that is open.
 
 import { call, download, hasCode } from "./api.js";
-import { leaveHome } from "./back.js";
-import { ask, button, coalesced, field, input, toast } from "./controls.js";
+import { stepIn, stepOut } from "./back.js";
+import { reread } from "./boxes.js";
+import { ask, button, coalesced, field, harmless, input, toast, tool } from "./controls.js";
 import { badge, h, hint, keep, named, note, p, row, since } from "./dom.js";
-import { edit, reread } from "./editor.js";
+import { edit, folderInput } from "./editor.js";
 import { readChosen } from "./files.js";
+import { icon, tile } from "./icons.js";
 import { ruleInWords } from "./rules.js";
 import { codeBox, fileBox, listedValue, valueBox } from "./secret.js";
-import { inOrder, label, pathFor, size, titleOf } from "./words.js";
+import { inFolder, inOrder, label, pathFor, size, titleOf } from "./words.js";
 
 const erased = "That record has been erased, or merged with another of its name.";
 
 /** @param {Marked} r */
-export const marks = (r) => [
-  !!r.conflicts?.length && badge("alarm", "conflict"),
-  !!r.held?.length && badge("alarm", "held edit"),
+export const marks = (r) => [!!r.conflicts?.length && badge("alarm", "conflict"), !!r.held?.length && badge("alarm", "held edit")];
+
+/** @param {VaultRecord} r */
+const standing = (r) => [
+  r.doubts?.length ? badge("warning", "may be out of date") : r.sync === "synced" && badge("good", "synced"),
+  marks(r),
   r.sync === "local-only" && badge("warning", r.unchecked ? "unchecked" : "local-only"),
   r.trashed ? badge("info", "trash") : r.archived && badge("info", "archived"),
 ];
 
 /** @param {Child} title @param {Child} content */
-const line = (title, content) => h("div", { className: "line", role: "group" }, h("div", "label", title), content);
+const line = (title, content) => h("div", "line", h("div", "label", title), content);
 
 const shortcuts = {
   "/": "search",
   n: "new record",
-  c: "copy the password",
+  c: "copy the password, or a card's number",
   u: "copy the user name",
   t: "copy the one-time code",
   e: "edit",
@@ -50,9 +55,9 @@ const nothingOpen = (why, back) =>
 /** @param {() => void} review @param {() => void} opened */
 export function recordPane(review, opened) {
   let asked = { path: "", history: false, id: "" };
-  const node = h("section", { className: "record", ariaLabel: "The open record" });
+  const node = h("section", { className: "record", ariaLabel: "The open record", tabIndex: -1 });
 
-  const back = () => button("‹ All records", () => open(""), "quiet back");
+  const back = () => harmless(button([icon("back"), "Back"], () => open(""), "quiet back"));
 
   const refresh = coalesced(async () => {
     const mine = asked;
@@ -68,9 +73,16 @@ export function recordPane(review, opened) {
   async function open(path, history = false, id = "") {
     if (path !== asked.path) node.replaceChildren(); // or a quick key would copy from the last one
     asked = { path, history, id };
-    if (path) leaveHome();
+    if (path) stepIn(node, () => open(""));
+    else stepOut(node);
     opened();
     await refresh();
+  }
+
+  /** @param {VaultRecord} r */
+  async function showHistory(r) {
+    await open(r.path, !asked.history, r.id);
+    node.querySelector(".history")?.firstElementChild?.scrollIntoView({ block: "nearest" });
   }
 
   /** @param {VaultRecord} r */
@@ -84,20 +96,18 @@ export function recordPane(review, opened) {
     return h(
       "article",
       "stack",
-      back(),
-      h("div", {}, hint(named(folder)), h("h1", {}, named(name))),
-      row(
-        r.doubts?.length ? badge("warning", "may be out of date") : r.sync === "synced" && badge("good", "synced"),
-        marks(r),
-        hint("Changed ", since(r.modified)),
-      ),
+      h("div", "bar", back(), !r.trashed && [star(r), button("Edit", () => edit(r, (path) => open(path, false, r.id)), "primary", "e")]),
+      h("div", "heading", tile(r.kind, name), h("div", {}, h("h1", {}, named(name)), folder && hint(icon("folder"), named(folder.slice(0, -1))))),
+      row(standing(r), hint("Changed ", since(r.modified))),
       disputed
         ? note("warning", h("span", {}, disputed), button("Compare", review))
         : !!r.doubts?.length && note("warning", `This record may be out of date: ${r.doubts.map((d) => d.what).join("; ")}.`),
       h("div", "card lined", fields(r), attachments(r)),
-      row(
-        r.trashed ? trashActions(r, open) : actions(r, open),
-        button(asked.history ? "Hide history" : "History", () => open(r.path, !asked.history, r.id), "", "h"),
+      h(
+        "div",
+        "row others",
+        button([icon("history"), asked.history ? "Hide history" : "History"], () => showHistory(r), "", "h"),
+        r.trashed ? trashActions(r, open) : actions(r, open, refresh),
       ),
       asked.history && [
         h("h2", {}, "History"),
@@ -129,27 +139,30 @@ function retrying(r, work) {
     });
 }
 
-const copyKeys = new Map([
-  ["password", "c"],
-  ["username", "u"],
-]);
-
-/** @param {VaultRecord} r @param {string} name @param {Shown} shown */
-function fieldBox(r, name, shown) {
-  const rule = ruleInWords(name, shown.text);
-  return rule ? h("div", "value", h("span", "text", rule)) : valueBox(shown, { path: r.path, record: r.id, field: name }, copyKeys.get(name));
+/** @param {VaultRecord} r */
+function star(r) {
+  const is = r.fields.favorite?.text === "true";
+  /** @type {{set: Record<string, string>, unset: string[]}} */
+  const change = is ? { set: {}, unset: ["favorite"] } : { set: { favorite: "true" }, unset: [] };
+  const save = () => call("save", { path: r.path, id: r.id, base: r.version, seen: { favorite: r.fields.favorite?.mark ?? "" }, ...change });
+  return Object.assign(tool("favorites", "Favourite", "", save), { name: "favorite", ariaPressed: `${is}` });
 }
 
-/** @param {VaultRecord} r */
+/** @param {VaultRecord} r @param {Place} place @param {Shown} shown */
+function fieldBox(r, { name, main, label: own }, shown) {
+  const rule = ruleInWords(name, shown.text);
+  const how = { key: main ? "c" : name === "username" ? "u" : "", of: own ?? label(name) };
+  return rule ? h("div", "value", h("span", "text", rule)) : valueBox(shown, { path: r.path, record: r.id, field: name }, how);
+}
+
+/** A one-time code stands for its key, which the editor has. @param {VaultRecord} r */
 const fields = (r) =>
-  inOrder(Object.keys(r.fields)).map((name) => {
+  inOrder(r.form, r).map((place) => {
+    const { name } = place;
     const shown = r.fields[name];
-    const title = [
-      named(label(name)),
-      r.conflicts?.includes(name) && badge("alarm", "conflict"),
-      r.held?.includes(name) && badge("alarm", "held edit"),
-    ];
-    return [name === "totp" && shown?.text && !r.trashed && line("One-time code", codeBox(r)), shown && line(title, fieldBox(r, name, shown))];
+    const doubts = [r.conflicts?.includes(name) && badge("alarm", "conflict"), r.held?.includes(name) && badge("alarm", "held edit")];
+    if (name === "totp" && shown?.text && !r.trashed) return line(["One-time code", doubts], codeBox(r));
+    return Object.hasOwn(r.fields, name) && shown && line([named(place.label ?? label(name)), doubts], fieldBox(r, place, shown));
   });
 
 /** @param {VaultRecord} r */
@@ -163,7 +176,7 @@ const attachments = (r) =>
         run: retrying(r, (version) => call("detach-version", { version, name: file.name })),
       });
     const save = () => download(file.name, "attachment", which);
-    return line(`Attachment, ${size(file.size)}`, fileBox(file.name, save, !r.trashed && button("Remove", remove, "quiet")));
+    return line(`Attachment, ${size(file.size)}`, fileBox(file.name, save, !r.trashed && tool("remove", "Remove", `: ${file.name}`, remove)));
   });
 
 /** @param {VaultRecord} r @param {Value} value */
@@ -179,32 +192,47 @@ function earlier(r, value) {
 
 /** @typedef {(path: string, history?: boolean, id?: string) => Promise<void>} Open */
 
-/** @param {VaultRecord} r @param {Open} open */
-function actions(r, open) {
+/** Each ends once the record shows as it has become, so that the next is not refused. @param {VaultRecord} r @param {Open} open @param {() => unknown} refresh */
+function actions(r, open, refresh) {
   function rename() {
     const to = input({ value: r.path, required: true });
-    const run = retrying(r, async (version) => call("move-version", { version, name: pathFor(to.value, titleOf(r)[1]) }));
+    const run = retrying(r, async (version) => call("move-version", { version, name: pathFor(to.value, titleOf(r)[1]) }).then(refresh));
     ask("Rename", { body: field("Name", to, "A slash makes a folder."), submit: "Rename", run });
+  }
+  function move() {
+    const [folder, name] = titleOf(r);
+    const to = folderInput(folder);
+    const run = retrying(r, async (version) => call("move-version", { version, name: inFolder(to.control.value, name) }).then(refresh));
+    ask("Move to a folder", { body: to.node, submit: "Move", run });
   }
   function attach() {
     const chosen = input({ type: "file", required: true });
     const run = retrying(r, async (version) =>
-      call("attach", { version, name: chosen.files?.[0]?.name ?? "" }, { file: await readChosen(chosen, 100) }),
+      call("attach", { version, name: chosen.files?.[0]?.name ?? "" }, { file: await readChosen(chosen, 100) }).then(refresh),
     );
     ask("Attach a file", { body: field("File", chosen, "It replaces any attachment of the same name."), submit: "Attach", run });
   }
   async function remove() {
     await call("delete-version", r.version);
-    toast("Moved to the trash.");
+    toast("Moved to the trash.").append(button("Undo", () => putBack(r), "quiet"));
     await open("");
   }
+  const archive = () => call("archive-version", { version: r.version, archived: !r.archived }).then(refresh);
   return [
-    button("Edit", () => edit(r, (path) => open(path, false, r.id)), "primary", "e"),
-    button("Attach", attach),
-    button("Rename", rename),
-    button(r.archived ? "Unarchive" : "Archive", () => call("archive-version", { version: r.version, archived: !r.archived })),
-    button("Delete", remove),
+    button([icon("attach"), "Attach"], attach),
+    button([icon("rename"), "Rename"], rename),
+    button([icon("folder"), "Move"], move),
+    button([icon("archive"), r.archived ? "Unarchive" : "Archive"], archive),
+    button([icon("trash"), "Delete"], remove),
   ];
+}
+
+/** @param {VaultRecord} r */
+async function putBack(r) {
+  await call("undelete", { path: r.path, id: r.id });
+  const now = await reread(r).catch(() => null); // It is back either way.
+  if (now && now.path !== titleOf(r).join("")) toast(["It is back as ", named(now.path), ", since another record has its name."], "warning");
+  else toast("It is back among your records.");
 }
 
 /** @param {VaultRecord} r @param {Open} open */
@@ -216,11 +244,5 @@ function trashActions(r, open) {
     await open("");
   }
   const erase = () => ask("Erase this record?", { body, submit: "Erase", danger: true, run });
-  async function putBack() {
-    await call("undelete", { path: r.path, id: r.id });
-    const now = await reread(r).catch(() => null); // It is back either way.
-    if (now && now.path !== titleOf(r).join("")) toast(["It is back as ", named(now.path), ", since another record has its name."], "warning");
-    else toast("It is back among your records.");
-  }
-  return [button("Put back", putBack, "primary"), button("Erase", erase)];
+  return [button("Put back", () => putBack(r), "primary"), button([icon("trash"), "Erase"], erase)];
 }

@@ -1,9 +1,10 @@
 // The screens that show no record.
 
 import { call } from "./api.js";
-import { coalesced, field, form, passwordInput } from "./controls.js";
-import { h, hint, keep, note, p } from "./dom.js";
+import { button, coalesced, field, form, passwordInput } from "./controls.js";
+import { h, hint, keep, note, p, row } from "./dom.js";
 import { summary } from "./standing.js";
+import { hasCommand } from "./where.js";
 import { sentence } from "./words.js";
 
 export const brand = () => h("div", "brand", h("img", { src: "icon.svg", alt: "" }), "Keystead");
@@ -11,7 +12,9 @@ export const brand = () => h("div", "brand", h("img", { src: "icon.svg", alt: ""
 /** @param {Child} title @param {Child[]} body */
 export const panel = (title, ...body) => h("main", "panel", brand(), h("section", "card stack", h("h1", {}, title), body));
 
-export const startingScreen = () => ({ node: panel("Opening the vault…", hint("If another command has it open, this waits for that.")) });
+export const startingScreen = () => ({
+  node: panel("Opening the vault…", hint(`If another ${hasCommand ? "command" : "tab"} has it open, this waits for that.`)),
+});
 
 export const lockingScreen = () => ({ node: panel("Locking…", hint("The vault stays open to your other programs until Keystead has answered.")) });
 
@@ -21,8 +24,12 @@ export const silentScreen = () =>
 export const endedScreen = () => ({
   node: panel(
     "This page is not connected",
-    p("Keystead has stopped, or this address has been used already."),
-    p("To open it again, run ", h("code", {}, "keystead ui"), ". You can close this tab."),
+    hasCommand
+      ? [
+          p("Keystead has stopped, or this address has been used already."),
+          p("To open it again, run ", h("code", {}, "keystead ui"), ". You can close this tab."),
+        ]
+      : [p("Keystead has stopped. What you had saved is kept."), row(button("Open it again", () => location.reload(), "primary"))],
   ),
 });
 
@@ -42,7 +49,9 @@ export function lockedScreen() {
       "details",
       {},
       h("summary", {}, "Forgotten it?"),
-      p("Run ", h("code", {}, "keystead recover --keep-others"), " and give it your paper key. You then choose a new passphrase."),
+      hasCommand
+        ? p("Run ", h("code", {}, "keystead recover --keep-others"), " and give it your paper key. You then choose a new passphrase.")
+        : p("Your other devices have all that this one has synced. Remove it under Devices on one of them, clear this app's data, and pair it anew."),
     ),
   );
   node.append(news);

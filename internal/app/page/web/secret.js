@@ -1,33 +1,60 @@
 // Values. The page has a secret only while it shows or copies that.
 
 import { call, download } from "./api.js";
-import { button, toast } from "./controls.js";
+import { face, harmless, toast, tool } from "./controls.js";
 import { badge, fill, h, named } from "./dom.js";
 import { attachmentIn, size } from "./words.js";
 
 /** How long a revealed value stays on the screen. */
 const revealedMs = 60_000;
 
+/**
+ * Safari lets a page copy only within the tap itself, so the clipboard is handed a promise of the text.
+ * @template {{text: string}} Copied @param {Promise<Copied>} copied
+ */
+async function putOnClipboard(copied) {
+  const text = copied.then(({ text }) => new Blob([text], { type: "text/plain" }));
+  const [found, written] = await Promise.allSettled([copied, navigator.clipboard.write([new ClipboardItem({ "text/plain": text })]), text]);
+  if (found.status === "rejected") throw found.reason;
+  if (written.status === "rejected") throw new Error("the browser did not let the page copy. Try again, or show the value and copy it by hand");
+  return found.value;
+}
+
 /** @param {Actions["copy"][1]} copied @param {Child} what */
-async function putOnClipboard({ text, seconds }, what) {
-  await navigator.clipboard.writeText(text);
-  toast([
+const sayCopied = ({ seconds }, what) =>
+  void toast([
     "Copied ",
     what,
     ". ",
     seconds ? `The clipboard clears in ${seconds} seconds.` : "It stays on the clipboard until you copy something else.",
   ]);
-}
 
-/** @param {Secret} secret */
-export const copy = async (secret) => putOnClipboard(await call("copy", secret), ["from ", named(secret.path)]);
+/** @param {Secret} secret @param {string} what */
+export const copy = async (secret, what = "") =>
+  sayCopied(await putOnClipboard(call("copy", secret)), [what ? `the ${what} of ` : "from ", named(secret.path)]);
 
 /** Copies a secret that only the page has. @param {string} text @param {string} what */
-export const copyTyped = async (text, what) => putOnClipboard(await call("copy-typed", text), what);
+export const copyTyped = async (text, what) => sayCopied(await putOnClipboard(call("copy-typed", text)), what);
 
-/** Only a web address becomes a link. @param {Shown} shown */
-const linked = ({ text, hidden }) =>
-  !hidden && /^https?:\/\/\S+$/i.test(text) ? h("a", { href: text, target: "_blank", rel: "noreferrer" }, text) : text;
+/** A password that must be typed elsewhere is easier to read with its digits and signs set apart. @param {string} text */
+const spelled = (text) =>
+  text.split(/(\d+|[^\p{L}\p{M}\d\s]+)/u).map((part, i) => (i % 2 ? h("span", /\d/.test(part) ? "digits" : "signs", part) : part));
+
+/** A card's number in fours. The gaps are no part of the text. @param {string} text */
+const inFours = (text) => (text.match(/.{1,4}/g) ?? []).map((part) => h("span", "group", part));
+
+/** @param {string} text @param {Secret} secret */
+function readable(text, secret) {
+  const field = "field" in secret ? secret.field : "";
+  if (field === "password" && text.length <= 200) return spelled(text);
+  return /^\d{15,19}$/.test(text) ? inFours(text) : linked(text);
+}
+
+/** Only a web address becomes a link. Of one whose path is hidden, that is the site. @param {string} text */
+function linked(text) {
+  const [, address, rest] = text.match(/^(https?:\/\/[^\s•]+)$/i) ?? text.match(/^(https?:\/\/[^\s•/]+\/)(•+)$/i) ?? [];
+  return address ? [h("a", { href: address, target: "_blank", rel: "noreferrer" }, address), rest] : text;
+}
 
 /** Word of what nobody could see in a value. @param {string} text */
 const unseenIn = (text) => [
@@ -35,36 +62,33 @@ const unseenIn = (text) => [
   /\s$/.test(text) && badge("info", /[\r\n]$/.test(text) ? "ends with a line end" : "ends with white space"),
 ];
 
-/** A value, with buttons to show and to copy it. @param {Shown} shown @param {Secret} secret @param {string} key a letter that copies it */
-export function valueBox(shown, secret, key = "") {
+/** A value, with buttons to show and to copy it. @param {Shown} shown @param {Secret} secret @param {{key?: string, of?: string}} how a letter that copies it, and its label */
+export function valueBox(shown, secret, { key = "", of = "" } = {}) {
+  const object = of && `: ${of}`;
   if (shown.text === "") return absent("empty");
-  const text = h("bdi", "text", linked(shown));
+  const text = h("bdi", "text", linked(shown.text));
   const unseen = h("span", "marks", unseenIn(shown.text));
   let timer = 0;
   function hide() {
     clearTimeout(timer);
     text.classList.remove("revealed");
-    text.textContent = shown.text;
+    fill(text, linked(shown.text));
     fill(unseen, unseenIn(shown.text));
-    toggle.textContent = "Show";
+    fill(toggle, face("show", "Show", object));
+    toggle.title = "Show";
   }
   async function reveal() {
     const whole = await call("reveal", secret);
-    fill(text, linked({ text: whole, hidden: false }));
+    fill(text, readable(whole, secret));
+    text.classList.toggle("prose", "field" in secret && secret.field === "notes");
     fill(unseen, unseenIn(whole));
     text.classList.add("revealed");
-    toggle.textContent = "Hide";
+    fill(toggle, face("hide", "Hide", object));
+    toggle.title = "Hide";
     timer = setTimeout(hide, revealedMs);
   }
-  const toggle = button("Show", () => (text.matches(".revealed") ? hide() : reveal()), "quiet");
-  return h(
-    "div",
-    "value",
-    text,
-    unseen,
-    shown.hidden && toggle,
-    button("Copy", () => copy(secret), "quiet", key),
-  );
+  const toggle = harmless(tool("show", "Show", object, () => (text.matches(".revealed") ? hide() : reveal())));
+  return h("div", "value", h("div", "told", text, unseen), shown.hidden && toggle, harmless(tool("copy", "Copy", object, () => copy(secret), key)));
 }
 
 /** @param {string} why */
@@ -79,7 +103,7 @@ function effectOf({ field, text, unset }) {
 }
 
 /** An attachment, which is saved and never shown. @param {string} text @param {() => Promise<void>} save @param {Child[]} more */
-export const fileBox = (text, save, ...more) => h("div", "value", h("bdi", "text", text), button("Save", save, "quiet"), more);
+export const fileBox = (text, save, ...more) => h("div", "value", h("bdi", "text", text), tool("save", "Save", `: ${text}`, save), more);
 
 /** A value from a history, a conflict or a held edit. @param {Value} value */
 export function listedValue(value) {
@@ -113,8 +137,9 @@ export function codeBox({ path, id }) {
   }
   const showCode = () => show("code");
   const copyCode = async () => {
-    await navigator.clipboard.writeText(await show("copy-code"));
+    await putOnClipboard(show("copy-code").then((text) => ({ text })));
     toast(["Copied the code of ", named(path), "."]);
   };
-  return h("div", "value", text, button("Show", showCode, "quiet"), button("Copy", copyCode, "quiet", "t"));
+  const buttons = [tool("show", "Show", " the one-time code", showCode), tool("copy", "Copy", " the one-time code", copyCode, "t")];
+  return h("div", "value", text, buttons.map(harmless));
 }

@@ -1,11 +1,12 @@
 // The unlocked page: its sections, and what shows in all of them.
 
 import { call, hasCode } from "./api.js";
-import { leaveHome, onBack } from "./back.js";
+import { stepIn, stepOut } from "./back.js";
 import { banners, drawBanner } from "./banners.js";
-import { button, coalesced, withKey } from "./controls.js";
+import { button, coalesced, harmless, withKey } from "./controls.js";
 import { devicesView } from "./devices.js";
-import { badge, drawing, fill, h, keep, named } from "./dom.js";
+import { badge, fill, h, keep, named } from "./dom.js";
+import { icon } from "./icons.js";
 import { recordsView } from "./list.js";
 import { reviewView } from "./review.js";
 import { brand } from "./screens.js";
@@ -13,15 +14,7 @@ import { summary, waiting } from "./standing.js";
 import { dropOutdatedVerdict } from "./sync.js";
 import { toolsView } from "./tools.js";
 
-const icons = {
-  Records: "M11 16a4 4 0 1 1-8 0 4 4 0 0 1 8 0M10 13 20 3M16 7l3.500 3.500",
-  Review: "M5 21V4h14l-3 4.500 3 4.500H5",
-  Devices: "M19 7V5H4v11h8M2 19h10M15 10h7v10h-7z",
-  Tools: "M7 4v15M3 15l4 4 4-4M17 20V5M13 9l4-4 4 4",
-  Lock: "M5 11h14v10H5zM8 11V7a4 4 0 0 1 8 0v4",
-};
-
-/** @typedef {Exclude<keyof typeof icons, "Lock">} Section */
+/** @typedef {"Records" | "Review" | "Devices" | "Tools"} Section */
 
 /** @param {() => unknown} lockNow */
 export function shell(lockNow) {
@@ -36,11 +29,16 @@ export function shell(lockNow) {
     h("div", { className: "banners", role: "alert" }),
     h("main"),
   ];
-  /** @param {keyof typeof icons} name */
-  const labelled = (name) => [drawing("icon", 24, icons[name]), h("span", {}, name)];
+  /** @param {Section | "Lock"} name */
+  const labelled = (name) => [icon(name), h("span", {}, name)];
+  /** @param {Section} name */
+  function press(name) {
+    go(name);
+    records.toList();
+  }
   const tabs = /** @type {Section[]} */ (Object.keys(views)).map((name, i) => ({
     name,
-    tab: button([labelled(name), name === "Review" && toReview], () => go(name), "tab", `${i + 1}`),
+    tab: harmless(button([labelled(name), name === "Review" && toReview], () => press(name), "tab", `${i + 1}`)),
   }));
 
   async function load() {
@@ -57,33 +55,20 @@ export function shell(lockNow) {
 
   /** @param {Section} to */
   function go(to) {
+    if (to === section && main.firstChild) return;
     section = to;
-    if (to !== "Records") leaveHome();
+    if (to === "Records") stepOut(main);
+    else stepIn(main, () => go("Records"));
     for (const { name, tab } of tabs) tab.ariaCurrent = name === to ? "page" : null;
     fill(main, views[to].node);
+    main.scrollTop = 0;
     refresh();
   }
   go(section);
-  onBack(() => {
-    if (!main.isConnected) return;
-    records.close();
-    go("Records");
-  });
 
-  const lock = button(labelled("Lock"), lockNow, "tab lock", "l");
-  const side = h(
-    "header",
-    {},
-    brand(),
-    h(
-      "nav",
-      {},
-      tabs.map(({ tab }) => tab),
-    ),
-    standing,
-    lock,
-  );
-  return { node: h("div", "shell", side, h("div", "content", notices, main)), refresh };
+  const sections = h("nav", { ariaLabel: "Sections" }, [tabs.map(({ tab }) => tab), button(labelled("Lock"), lockNow, "tab lock", "l")]);
+  const node = h("div", "shell", h("header", {}, brand(), standing), sections, h("aside", {}, records.shelves), h("div", "content", notices, main));
+  return { node, refresh };
 }
 
 let touched = 0;

@@ -1,15 +1,17 @@
 // Moving in and out, backups, and the server list.
 
+import { withoutCommands } from "./advice.js";
 import { call, download, hasCode } from "./api.js";
 import { ask, button, field, input, passwordInput, tell } from "./controls.js";
 import { bullets, fill, h, hint, named, note, p } from "./dom.js";
 import { readChosen, sameBytes } from "./files.js";
 import { changeServers } from "./servers.js";
 import { weakWarning } from "./strength.js";
+import { hasCommand } from "./where.js";
 import { count, sentence } from "./words.js";
 
 /** @param {List<string>} warnings */
-const warned = (warnings) => !!warnings?.length && note("warning", bullets(warnings.map(sentence)));
+const warned = (warnings) => !!warnings?.length && note("warning", bullets(warnings.map(withoutCommands).map(sentence)));
 
 /** @param {Uint8Array} bytes */
 const base64 = (bytes) => btoa(Array.from(bytes, (byte) => String.fromCharCode(byte)).join(""));
@@ -25,12 +27,14 @@ function previewOf(plan) {
   return [bullets(counts.filter(Boolean)), warned(plan.warnings)];
 }
 
+const larger = hasCommand ? "The command keystead import takes more" : "Keystead on a computer takes more";
+
 export function importFile() {
   const [chosen, password, keyFile] = [input({ type: "file", required: true }), passwordInput(false), input({ type: "file" })];
-  const read = () => readChosen(chosen, 256, ". The command keystead import takes more");
+  const read = () => readChosen(chosen, 256, `. ${larger}`);
   /** @param {{signal: AbortSignal}} given */
   async function run({ signal }) {
-    let [file, key] = [await read(), await readChosen(keyFile, 10, " as the key file. The command keystead import takes more")];
+    let [file, key] = [await read(), await readChosen(keyFile, 10, ` as the key file. ${larger}`)];
     const secrets = { password: password.value, key_file: key ? base64(key) : null };
     const plan = await call("import", { ...secrets, dry_run: true }, { file, signal, onlyLooks: true }).catch((error) => {
       throw hasCode(error, "passphrase") ? new Error("the file is encrypted, and its password or key file is missing or wrong") : error;
@@ -57,6 +61,25 @@ export function importFile() {
   ask("Import a file", { body, submit: "Continue", onlyLooks: true, run });
 }
 
+/** Asks for an encrypted file's password, which is not needed while it is disabled. */
+function filePassword() {
+  const [password, repeated] = [passwordInput(), passwordInput()];
+  const node = h("fieldset", "stack", field("Password for the file", password), weakWarning(password), field("That password again", repeated));
+  function read() {
+    if (!node.disabled && password.value !== repeated.value) throw new Error("the file's two passwords differ");
+    return node.disabled ? "" : password.value;
+  }
+  return { node, read };
+}
+
+/** Shows what a file will lack, and then saves it. @param {string} name @param {string} format @param {string} password @param {{passphrase: string, signal: AbortSignal}} given */
+async function offerExport(name, format, password, given) {
+  const asked = { format, password, skip_missing: true };
+  const plan = await call("export", { ...asked, dry_run: true }, given);
+  const save = () => download(name, "export", { ...asked, dry_run: false, warned: plan.warnings ?? [] }, { passphrase: given.passphrase });
+  ask(`Export ${count(plan.records, "record")}?`, { body: warned(plan.warnings), submit: "Save the file", run: save });
+}
+
 function exportFile() {
   const formats = Object.entries({ kdbx: "KeePass (KDBX), encrypted", json: "JSON, not encrypted" });
   const format = h(
@@ -64,26 +87,29 @@ function exportFile() {
     {},
     formats.map(([value, text]) => h("option", { value }, text)),
   );
-  const [password, repeated] = [passwordInput(), passwordInput()];
-  const passwords = h("fieldset", "stack", field("Password for the file", password), weakWarning(password), field("That password again", repeated));
+  const password = filePassword();
   format.onchange = () => {
-    passwords.hidden = passwords.disabled = format.value !== "kdbx";
+    password.node.hidden = password.node.disabled = format.value !== "kdbx";
   };
-  /** @param {{passphrase: string, signal: AbortSignal}} given */
-  async function run(given) {
-    if (!passwords.disabled && password.value !== repeated.value) throw new Error("the file's two passwords differ");
-    const asked = { format: format.value, password: passwords.disabled ? "" : password.value, skip_missing: true };
-    const plan = await call("export", { ...asked, dry_run: true }, given);
-    const save = () =>
-      download(
-        `keystead-export.${asked.format}`,
-        "export",
-        { ...asked, dry_run: false, warned: plan.warnings ?? [] },
-        { passphrase: given.passphrase },
-      );
-    ask(`Export ${count(plan.records, "record")}?`, { body: warned(plan.warnings), submit: "Save the file", run: save });
-  }
-  ask("Export", { body: [field("Format", format), passwords], guarded: true, submit: "Continue", onlyLooks: true, run });
+  ask("Export", {
+    body: [field("Format", format), password.node],
+    guarded: true,
+    submit: "Continue",
+    onlyLooks: true,
+    run: (given) => offerExport(`keystead-export.${format.value}`, format.value, password.read(), given),
+  });
+}
+
+function autofillCopy() {
+  const password = filePassword();
+  const how = p("Open the file in a KeePass app, such as KeePassium or Strongbox, and choose that app for autofill in the phone's settings.");
+  ask("Autofill copy", {
+    body: [how, password.node],
+    guarded: true,
+    submit: "Continue",
+    onlyLooks: true,
+    run: (given) => offerExport("keystead-autofill.kdbx", "autofill-copy", password.read(), given),
+  });
 }
 
 async function backup() {
@@ -101,13 +127,17 @@ async function backup() {
       p("Note this device's ID beside your paper key. A recovery asks for it, to tell your backup from a thief's."),
       h("code", "invitation", id),
     ],
-    p("If you ever lose all your devices, install Keystead on a new one and run this there. It asks for your paper key."),
-    h("code", "invitation", `keystead recover --backup ${name} --signer ${o.joining ? "ID" : id}`),
+    hasCommand
+      ? [
+          p("If you ever lose all your devices, install Keystead on a new one and run this there. It asks for your paper key."),
+          h("code", "invitation", `keystead recover --backup ${name} --signer ${o.joining ? "ID" : id}`),
+        ]
+      : p("Keep the file away from this device. If you ever lose them all, Keystead on a new one recovers the vault from it, with your paper key."),
   );
 }
 
 /** @param {string} title @param {string} text @param {() => unknown} work */
-const tool = (title, text, work) => h("div", "line spread", h("div", {}, h("h3", {}, title), hint(text)), button(`${title}…`, work));
+const tool = (title, text, work) => h("div", "line spread", h("div", {}, h("h2", {}, title), hint(text)), button(`${title}…`, work));
 
 /** @returns {View} */
 export const toolsView = () => ({
@@ -120,6 +150,7 @@ export const toolsView = () => ({
       "card lined",
       tool("Import", "From Bitwarden, 1Password, KeePass, a browser and others. You see first what it would add or update.", importFile),
       tool("Export", "Every record, for another program.", exportFile),
+      tool("Autofill copy", "Your logins and one-time codes, for an app that fills them in on an iPhone.", autofillCopy),
       tool("Back up", "The whole vault, in a file that only your paper key opens.", backup),
       tool("Change servers", "They carry encrypted edits between networks, and keep them for devices that are away.", changeServers),
     ),

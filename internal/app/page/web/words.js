@@ -27,6 +27,10 @@ const labels = new Map([
   ["url", "Site"],
   ["totp", "Key for one-time codes"],
   ["notes", "Notes"],
+  ["email", "Email"],
+  ["tags", "Tags"],
+  ["category", "Category"],
+  ["favorite", "Favourite"],
   ["fill rule", "Limits on filling"],
   ["expires", "Expires"],
   ["@path", "Name"],
@@ -57,8 +61,17 @@ export function label(field) {
   return known.get(field) ?? ([...known.values()].includes(field) ? `“${field}”` : field.replace(/^@file\//, "Attachment "));
 }
 
-/** The usual fields first, and the rest by name. @param {string[]} fields */
-export const inOrder = (fields) => [...usualFields.filter((f) => fields.includes(f)), ...fields.filter((f) => !usualFields.includes(f)).sort()];
+/** The star and the tile say what these do, unless they are in dispute. @param {VaultRecord} r @param {string} name */
+const goesWithoutSaying = (r, name) =>
+  !r.conflicts?.includes(name) &&
+  !r.held?.includes(name) &&
+  (name === "favorite" ? r.fields[name]?.text === "true" : name === "category" && (r.kind === "card" || r.kind === "identity"));
+
+/** A form's places, and then a record's other fields by name. @param {Place[]} form @param {VaultRecord | null} r @returns {Place[]} */
+export function inOrder(form, r) {
+  const others = Object.keys(r?.fields ?? {}).filter((name) => r && !form.some((place) => place.name === name) && !goesWithoutSaying(r, name));
+  return [...form, ...others.sort().map((name) => ({ name }))];
+}
 
 /** A path's folder, with its slash, and its last part. @param {string} path @returns {[string, string]} */
 export function split(path) {
@@ -78,6 +91,9 @@ export function pathFor(typed, own = "") {
   if (/^\/|\/$|^$/.test(path)) throw new Error("give the record a name, such as GitHub or Work/GitHub");
   return path;
 }
+
+/** @param {string} folder as typed, and empty for the top @param {string} name */
+export const inFolder = (folder, name) => [folder.trim().replace(/^\/+|\/+$/g, ""), name].filter(Boolean).join("/");
 
 export const nameTaken =
   "another device has that name. Pair again with a new code and another name, or, if that device is gone, first remove it under Devices on a paired one";
