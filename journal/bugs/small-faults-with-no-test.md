@@ -20,5 +20,4 @@ A test that is named here is expected to fail. The other faults have none, and m
 - A split export's parts do not name their export.
 - `list sign` cannot see a wrong key on an edited list. Test: `TestSigningAnEditedListWarnsOfAnotherKey`.
 - `run` still loses about one in 1,000 signals that are sent in its first 15 ms. A model tester measured that.
-- After `purge --history`, an export and an import, a git token takes its predecessor's expiry. A model tester showed that. Test: `TestAnImportedTokenDoesNotTakeAPurgedOnesExpiry`.
 - A second `--clip` of one password is cleared by the first one's timer. Test: `TestASecondCopyOutlastsTheFirstOnesTimer`.

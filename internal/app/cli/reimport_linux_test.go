@@ -1,12 +1,9 @@
 package cli_test
 
 import (
-	"errors"
 	"os/exec"
 	"strings"
 	"testing"
-
-	"keystead.example/keystead/internal/knownbug"
 )
 
 // vaultFrom is unlockedVault with an export imported.
@@ -36,9 +33,7 @@ func TestAnImportedTokenDoesNotTakeAPurgedOnesExpiry(t *testing.T) {
 	if got := output(t, sh(get)); got != "password=new\n" {
 		t.Fatalf("before the export, git gets %q", got)
 	}
-	var wrong error
-	if output(t, vaultFrom(t, output(t, sh("keystead export - --format json")))(get)) != "password=new\n" {
-		wrong = errors.New("git is not given the new token")
+	if got := output(t, vaultFrom(t, output(t, sh("keystead export - --format json")))(get)); got != "password=new\n" {
+		t.Errorf("after the import, git gets %q", got)
 	}
-	knownbug.Shows(t, "small-faults-with-no-test", wrong)
 }
