@@ -23,6 +23,9 @@ Now a device stores the statements by which it erased, and a keep carries them. 
 | Take any other device's statement as proof | One that has not heard of the removal uses the thief's checkpoint in good faith. A test holds this |
 | Demand every paired device's | One that was paired after the erasing has none, and nothing but a clock says which those are |
 
+**A fault of the first version.** It wanted the word of any remover. But one that was out when the others erased was never asked, and 3 of 200 random scripts with frequent checkpoints raised a false alarm.
+So only a folder that was never removed, suspended or recovered must have agreed. The scenario `keep-against-a-removed-remover` failed 6 seeds of 10 without that.
+
 **Cost.** A statement of each peer beside each base, up to 128 KiB. If 0.7.0 did the erasing, a true keep has no proof, and a device that cannot confirm it needs one more `forks ack`.
 
 **Tests.** `TestARestoredDeviceAndANewcomerRefuseAKeepWithoutProof` and `TestAKeepIsProvedOnlyByTheRemoversWordOnItsCheckpoint` fail without the fix.
@@ -32,7 +35,7 @@ Now a device stores the statements by which it erased, and a keep carries them. 
 A false keep still gets in if both of these hold:
 
 - The receiver has not been in step with the stolen device since its own pairing, or since the last approval or roll.
-- The cut came with a renewal or a recovery, whose keys were never asked, or is older than 0.6.0. Or the thief has keys of the remover's folder, and can sign its word.
+- The cut came with a renewal or a recovery, whose keys were never asked, or from a folder that has been out, or is older than 0.6.0. Or the thief has keys of the remover's folder, and can sign its word.
 
 A second stolen device can also pass a keep on, and that is not judged again.
 The first rule in the table would end the former, at the price of a stalled sync after each recovery from a backup that is older than an agreed checkpoint.
