@@ -74,7 +74,7 @@ func (t *turn) commit(draft records.Draft, err error) {
 	has := func(key string) bool {
 		return slices.ContainsFunc(slices.Concat(t.e.writes, t.e.accepts), func(w *write) bool { return w.key == key })
 	}
-	if after := t.look(t.on.store)[t.e.record]; after != nil && t.r != nil && (has(keyState) || t.e.command == "accept") && !has(keyPath) {
+	if after := t.look(t.on.store)[t.e.record]; after != nil && t.r != nil && (has(keyState) || t.e.command == "accept" && len(t.e.accepts) > 0) && !has(keyPath) {
 		if len(t.v.current(keyPath)) == 0 || t.numbered(after) {
 			t.v.set(t.e, keyPath, claimed(after.path))
 		}
@@ -313,19 +313,8 @@ func (t *turn) held(without string) (ids []string, items listing, writes []*writ
 // reserves returns the purged writes among some held values. A restore has spared them.
 func (t *turn) reserves(held listing) []*write {
 	return only(t.v.all, func(w *write) bool {
-		return (t.v.erased[w] || w.neverBrought && t.e.command == "discard") && t.v.spared(w) && held.has(w.key, w.value)
+		return (t.v.erased[w] || w.neverBrought) && t.v.spared(w) && held.has(w.key, w.value)
 	})
-}
-
-// withoutThoseOf leaves out one listed value for each equal held write. That is the write, and no reserve.
-func withoutThoseOf(items listing, held []*write) listing {
-	items = slices.Clone(items)
-	for _, w := range held {
-		if i := slices.IndexFunc(items, func(i item) bool { return i.key == w.key && i.value == w.value }); i >= 0 {
-			items = slices.Delete(items, i, i+1)
-		}
-	}
-	return items
 }
 
 func (t *turn) accept() {
@@ -334,35 +323,12 @@ func (t *turn) accept() {
 			fail("unrefused", "accepting a purge of %v: %v", t.r, err)
 		}
 	}
-	ids, items, writes := t.held(keyPurge)
+	ids, _, writes := t.held(keyPurge) // A reserve only joins the history.
 	if len(ids) == 0 {
 		return
 	}
 	t.v.accept(t.e, writes)
-	for _, w := range t.reserves(withoutThoseOf(items, writes)) {
-		// An old value goes to the history. One that a held edit had replaced unaware of the restore is chosen beside that.
-		restores, seen := t.v.sparing(w), writeSet{}
-		for _, held := range only(writes, func(h *write) bool { return h.key == w.key }) {
-			seen.addLines(held.by.writes)
-		}
-		if t.r.values.of(w.key) == nil && !t.staysOld(w) && slices.ContainsFunc(restores, func(r *write) bool { return !seen[r] && t.v.applied[r] }) {
-			revival := t.e.write(w.key, w.value, t.v.current(w.key))
-			revival.revives, revival.sparedIn = w, restores
-		}
-	}
 	t.commit(edit.Accept(t.s, t.time, rand.Reader, ids...))
-}
-
-// staysOld reports whether a value is accepted only into the history, since an edit has replaced it. A purge may have
-// erased the proof of that, so the model is told whether the device offers the value as a present one.
-func (t *turn) staysOld(w *write) bool {
-	if !t.v.outdone(w) {
-		return false
-	}
-	r := t.s.Lookup(t.r.path)
-	return r != nil && !slices.ContainsFunc(r.Stranded(r.Heads(nil)), func(reserve records.Write) bool {
-		return t.item(reserve.Plain().Show("", false)).value == w.value
-	})
 }
 
 func (t *turn) discard() {

@@ -16,7 +16,7 @@ var (
 	seeds      = flag.Uint64("seeds", 300, "how many seeds to run")
 	every      = flag.Uint64("replicas", 40, "run each seed that this divides on whole replicas, which is far slower")
 	dense      = flag.Bool("dense", false, "draw short scripts on one record, from the steps whose crossings fail most")
-	near       = flag.Bool("near", false, "draw scripts that differ from an open one in a few steps")
+	near       = flag.Bool("near", false, "draw scripts that differ from an open or a mended one in a few steps")
 	anyway     = flag.Bool("anyway", false, "let no move wait")
 	scriptFile = flag.String("scripts", "", "a file with a script on each line, for TestScriptsInAFile")
 	oneScript  = flag.String("script", "", "a script for TestScript")
@@ -40,9 +40,7 @@ func TestSeeds(t *testing.T) {
 			if *anyway {
 				s = s.insisting()
 			}
-			if _, found := run(t, s, m); found != nil && *near { // Too many fail to shrink them all.
-				t.Errorf("%s: %v", found.kind, s)
-			} else if found != nil {
+			if _, found := run(t, s, m); found != nil {
 				t.Error(explain(t, shrink(t, s, m, found.kind), m))
 			}
 		})

@@ -51,16 +51,8 @@ type write struct {
 	sawStates []*write
 	// putsBack is the write whose value an undo has written again.
 	putsBack *write
-	// revives is the purged write whose reserve it accepts, and sparedIn the restores that took that. All that accept one are one.
-	revives  *write
-	sparedIn []*write
 	// neverBrought says that a follower of a move had purged or discarded it, and the first device never had it.
 	neverBrought bool
-}
-
-func (w *write) acceptsSameReserve(other *write) bool {
-	return other.revives == w.revives && other.by.author != w.by.author &&
-		slices.ContainsFunc(w.sparedIn, func(restore *write) bool { return slices.Contains(other.sparedIn, restore) })
 }
 
 // An event is one command's effect on one record.
@@ -132,12 +124,6 @@ func (k knowledge) judge(record int) *verdict {
 			v.erased.addLines(w.saw)
 		}
 	}
-	for _, w := range only(v.all, func(w *write) bool { return w.revives != nil && v.dead[w] }) {
-		twins := only(v.all, w.acceptsSameReserve)
-		if v.dead.add(twins); v.erased[w] {
-			v.erased.add(twins)
-		}
-	}
 	for w := range v.applied {
 		if w.value == ofHistory {
 			v.erased.add(only(w.saw, func(old *write) bool { return v.dead[old] && !slices.Contains(w.sawDiscarded, old) || !v.applied[old] }))
@@ -186,7 +172,7 @@ func (v *verdict) spare(w *write) {
 	for _, old := range v.all {
 		switch {
 		case !isContent(old.key) || old.value == unset:
-		case v.applied[old] && !v.dead[old] && !replaced[old], w.value == unjudged && v.erased[old] && len(v.sparing(old)) > 0: // An undo may hold a reserve again.
+		case v.applied[old] && !v.dead[old] && !replaced[old]:
 			w.spares = append(w.spares, old)
 		case !v.erased[old] && v.applied[old]:
 			w.sparesOld = append(w.sparesOld, old)
@@ -243,21 +229,6 @@ func (v *verdict) purgedWith(restore, w *write, counts func(*write) bool) bool {
 	})
 }
 
-// sparing returns the restores that have kept a value as a present one.
-func (v *verdict) sparing(w *write) []*write {
-	return only(v.all, func(restore *write) bool { return slices.Contains(restore.spares, w) && v.sparedBy(restore, w) })
-}
-
-// outdone reports whether an edit has replaced a value, and has outlived the purges of the record.
-func (v *verdict) outdone(w *write) bool {
-	purged, replaced := writeSet{}, writeSet{}
-	purged.addLines(only(v.all, func(p *write) bool { return v.applied[p] && p.value == ofRecord }))
-	for _, later := range only(v.all, func(x *write) bool { return x.key == w.key && v.applied[x] && !purged[x] }) {
-		replaced.addLines(later.saw)
-	}
-	return replaced[w]
-}
-
 // accept applies some held writes, each with its edit's mark on the state.
 func (v *verdict) accept(e *event, held []*write) {
 	for _, w := range held {
@@ -297,9 +268,6 @@ func (v *verdict) without(of *event, key string) (gone, stay, back []*write) {
 			w = w.putsBack
 		}
 		replaced.addLines(w.saw)
-	}
-	for _, w := range only(v.all, func(w *write) bool { return w.revives != nil && replaced[w] }) {
-		replaced.add(only(v.all, w.acceptsSameReserve))
 	}
 	back = only(back, func(w *write) bool { return !replaced[w] && !v.erased[w] })
 	if kept := only(back, func(w *write) bool {

@@ -30,10 +30,10 @@ func TestKnownBugs(t *testing.T) {
 	}
 }
 
-// drawNear returns an open script with a few steps added or replaced. A change that ends a cause, and not just its
+// drawNear returns an open or a mended script with a few steps added or replaced. A change that ends a cause, and not just its
 // sample, shows here in seconds.
 func drawNear(t *testing.T, seed uint64) script {
-	random, lines := rand.New(rand.NewPCG(seed, 0)), slices.Collect(strings.Lines(open))
+	random, lines := rand.New(rand.NewPCG(seed, 0)), slices.Collect(strings.Lines(open+strings.ReplaceAll(mended, "move-anyway", "move-early")))
 	line := lines[seed%uint64(len(lines))]
 	s := parse(t, line[strings.LastIndex(line, ":")+1:])
 	for range 2 + random.IntN(4) {

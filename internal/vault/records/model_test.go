@@ -121,23 +121,6 @@ func oneOf[T any](m *model, from ...T) (zero T) {
 	return from[m.IntN(len(from))]
 }
 
-// currentOrHeld adds the values that a restore has saved from a purge, which are held whoever wrote them.
-func currentOrHeld(s *records.State) map[string]bool {
-	values := recordstest.CurrentValues(s)
-	maps.Copy(values, strandedValues(s))
-	return values
-}
-
-func strandedValues(s *records.State) map[string]bool {
-	values := map[string]bool{}
-	for r := range s.AllShown() {
-		for _, w := range r.Stranded(r.Heads(nil)) {
-			values[w.Value] = true
-		}
-	}
-	return values
-}
-
 // do saves a draft, unless the command is refused, and notes what it replaces.
 func (m *model) do(o *owner, value string, replaced []string, draft records.Draft, err error) (edit string) {
 	if errors.Is(err, records.ErrNotFound) || errors.Is(err, records.ErrExists) || errors.Is(err, records.ErrInvalid) || err == nil && draft.Bodies == nil {
@@ -328,16 +311,14 @@ func (m *model) accept(o *owner) {
 		last = max(last, v.Origin.Seq)
 	}
 	seen := slices.Collect(maps.Keys(m.seenBy(func(by records.Origin) bool { return by.Author == m.phone && by.Seq <= last })))
-	synced := currentOrHeld(recordstest.Load(m, recordstest.Hold(o.Batches, format.DeviceID{}, 0)))
-	// A purge has erased what would show that a held edit replaced one of these, so accepting both keeps both.
-	maps.Copy(synced, strandedValues(o.State))
+	synced := recordstest.CurrentValues(recordstest.Load(m, recordstest.Hold(o.Batches, format.DeviceID{}, 0)))
 	draft, err := edit.Accept(o.State, o.Now, o.Random, recordstest.IDsOf(some)...)
 	if m.do(o, "", seen, draft, err) == "" {
 		return
 	}
 	m.checkOnlyReplaces(o, before, seen)
 	if all && !m.settled {
-		recordstest.Equal(m, "values after accepting everything, and after syncing", currentOrHeld(o.State), synced)
+		recordstest.Equal(m, "values after accepting everything, and after syncing", recordstest.CurrentValues(o.State), synced)
 	}
 	for _, v := range o.Held() {
 		recordstest.Equal(m, "still held", slices.Contains(recordstest.IDsOf(some), v.ID), false)

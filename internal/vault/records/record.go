@@ -229,7 +229,7 @@ func DiscardKeyOf(id codec.ChangeID, index int) string {
 	return string(append(append([]byte{codec.TagDiscard}, id[:]...), byte(index)))
 }
 
-// Held returns the held writes and the reserves that the owner has yet to choose or discard.
+// Held returns the held writes and the held reserves that the owner has yet to choose or discard.
 func (r *Merged) Held(h Heads) []Write { return withoutIdleRemovals(r.undecided(h), h) }
 
 // IdleRemovals returns the held removals that Held leaves out.
@@ -246,7 +246,7 @@ func (r *Merged) IdleRemovals(h Heads) []Write {
 }
 
 func (r *Merged) undecided(h Heads) (out []Write) {
-	out = append(r.Stranded(h), r.heldPast(h)...)
+	out = r.heldPast(h)
 	for _, c := range r.live {
 		if c.Applied() || c.void || c.outdated || r.acceptsHeldPurge(c) || r.restsOnDiscard(c) || c.isKept() && r.HasOriginalOf(c) {
 			continue
@@ -330,7 +330,7 @@ func (r *Merged) summarize(buf Heads) Heads {
 			r.tally.Chunks += int32(len(w.Chunks) / codec.HashSize)
 		}
 	}
-	r.hollow = !r.visible && (len(r.Stranded(h)) > 0 || h.HasPastReserves())
+	r.hollow = !r.visible && h.HasReserves()
 	r.remnant = !r.visible && !r.hollow && left && r.hasRemains(h)
 	r.visible, r.trashed = r.visible || r.hollow || r.remnant, r.trashed || r.remnant
 	if r.created > codec.MaxTime {

@@ -1,6 +1,7 @@
 package records
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -9,9 +10,10 @@ import (
 )
 
 // A device that has not heard of a restore may purge the record, which it still sees in the trash. That kills every
-// value, and what is dead cannot depend on the release. So a restore takes a reserve of each value with it, under a key
-// of its own. A reserve means nothing while its field has a write. Once a purge has left the field without one, the
-// reserve is listed as held: it no longer says who wrote the value, and that may have been a thief.
+// value, and what is dead cannot depend on the release. So a restore takes a reserve of each value that the record has or
+// has had: a change of its own, with that value's date, under a key of its own. A reserve is listed in the history once
+// the write that it repeats is gone. It is never current: it no longer says who wrote the value, nor what had replaced it.
+// See journal/reserves-only-join-the-history.md.
 
 // Plain returns the write for which a reserve stands. Any other is returned as it is.
 func (w Write) Plain() Write {
@@ -27,58 +29,52 @@ func (w Write) Plain() Write {
 	return w
 }
 
-// Reserves returns the reserves that have not been dropped. An earlier release passes them on unchecked.
+// Reserves returns the writes to the keys of reserves, removals included. An earlier release passes them on unchecked.
 func (h Heads) Reserves() (out Heads) {
 	for _, w := range h {
-		if w.Key[0] > codec.TagFieldReserve {
+		if w.Key[0] > codec.TagPastReserve {
 			break
 		}
-		if w.IsReserve() && !w.Unset() && !w.Purged() && w.Plain().Valid() {
+		if w.IsReserve() && !w.Purged() && w.Plain().Valid() {
 			out = append(out, w)
 		}
 	}
 	return out
 }
 
-// Stranded returns the reserves whose values a purge has taken, by key, the one that was shown first, and each value once.
-func (r *Merged) Stranded(h Heads) (out Heads) {
-	reserves := h.Reserves()
-	if reserves == nil {
+// HasReserves reports whether any has not been dropped.
+func (h Heads) HasReserves() bool { return len(h.recallable()) > 0 }
+
+func (h Heads) recallable() Heads { return slices.DeleteFunc(h.Reserves(), Write.Unset) }
+
+// KeyedValue is what two writes have in common if one repeats the other.
+type KeyedValue struct{ Key, Value string }
+
+func (w Write) FieldValue() KeyedValue { return KeyedValue{w.Plain().Key, w.Value} }
+
+// Recalled returns those reserves that are the last copies of their values, newest first.
+func (r *Merged) Recalled(h Heads) (out Heads) {
+	reserves := h.recallable()
+	if len(reserves) == 0 {
 		return nil
 	}
-	written, held := map[string]bool{}, Heads{}
-	for _, c := range r.live {
-		for _, w := range c.AppendLive(nil) {
-			switch {
-			case c.void || w.Uncovers(reserves):
-			case c.Applied() || w.Key == codec.KeyCreated:
-				written[w.Key] = true
-			default:
-				held = append(held, w)
+	listed := map[KeyedValue]bool{}
+	for c := range r.All() {
+		for w := range c.Writes() {
+			if w.IsValue() && (r.Remembers(w) || !c.Applied() && !w.Purged() && !c.void) {
+				listed[w.FieldValue()] = true
 			}
 		}
 	}
-	for of := range reserves.ByKey() {
-		key := of[0].Plain().Key
-		for i, w := range of {
-			// Of a record without a date nothing else may be left, and a reserve that is not listed could never be erased.
-			isHeld := slices.ContainsFunc(held, func(o Write) bool { return o.Key == key && o.Same(w.Plain().Cell) })
-			covered := h.Has(key) || (written[key] || isHeld) && written[codec.KeyCreated] || r.removedInSight(h, w.Plain())
-			if !covered && !slices.ContainsFunc(of[:i], w.SameReserve) {
-				out = append(out, w)
-			}
+	// The other reserves of earlier releases have the date of their restore.
+	slices.SortStableFunc(reserves, func(a, b Write) int { return FalseFirst(!a.IsPastReserve(), !b.IsPastReserve()) })
+	for _, w := range reserves {
+		if !listed[w.FieldValue()] {
+			listed[w.FieldValue()], out = true, append(out, w)
 		}
 	}
+	slices.SortStableFunc(out, func(a, b Write) int { return cmp.Compare(b.Of.Header().Time, a.Of.Header().Time) })
 	return out
-}
-
-// removedInSight reports whether an edit has removed a value, which is in the history of a record that has others.
-func (r *Merged) removedInSight(h Heads, value Write) bool {
-	removals := h.Of(value.Key)
-	if len(removals) == 0 || removals[0].Uncovers(h.Reserves()) || !h.edited() || !slices.ContainsFunc(h, Write.IsValue) {
-		return false
-	}
-	return r.HasHad(value)
 }
 
 // HasHad reports whether an equal value is current, or in the record's own history.
@@ -89,20 +85,46 @@ func (r *Merged) HasHad(value Write) bool {
 	})
 }
 
-// Uncovers reports whether a write removes a field so that its reserves are held again. Only an undo writes both in one edit.
-func (w Write) Uncovers(reserves Heads) bool {
-	if w.Of.Header().Flags&codec.ChangeMoved != 0 {
-		return w.Flags&codec.WriteFiller != 0
-	}
-	_, accepted := w.Of.Accepts() // One acceptance may be of a removal and of a restore.
-	return !accepted && w.Content() && w.Unset() && slices.ContainsFunc(reserves.Of(codec.ReserveKey(w.Key)), func(o Write) bool { return o.Of.src.Edit == w.Of.src.Edit })
+// isRewrite reports whether a write of a record's date is the one that a purge of its history made, in release 0.6.0 or before.
+func (w Write) isRewrite() bool {
+	return w.Creates() && w.Of.Header().Flags&codec.ChangeAfterPurge != 0
 }
 
-func (w Write) SameReserve(o Write) bool { return w.Key == o.Key && w.Plain().Same(o.Plain().Cell) }
+// HistoryPurged reports whether the owner has ever purged the history alone.
+func (h Heads) HistoryPurged() bool {
+	return h.Has(codec.KeyErased) || slices.ContainsFunc(h.Of(codec.KeyCreated), Write.isRewrite)
+}
 
-// OnlyReserves reports whether nothing is left of a record, applied or held, but its stranded reserves.
-func (r *Merged) OnlyReserves() bool {
-	return r.hollow && !r.hasRemains(r.Heads(nil)) && !slices.ContainsFunc(r.live, func(c *Change) bool { return !c.Applied() })
+// HoldsPast reports whether a recalled value waits for the owner before it joins the history: he has purged that, or only
+// a follower of a move had the value.
+func (h Heads) HoldsPast(w Write) bool {
+	return (h.HistoryPurged() || w.Flags&codec.WriteFiller != 0) && !h.Has(DiscardKey(w))
+}
+
+// heldPast returns those values. Discarding one drops it. Accepting one only marks it as off the list, and so it is history.
+func (r *Merged) heldPast(h Heads) Heads {
+	if !slices.ContainsFunc(h.recallable(), h.HoldsPast) {
+		return nil
+	}
+	return slices.DeleteFunc(r.Recalled(h), func(w Write) bool { return !h.HoldsPast(w) })
+}
+
+// recalledPast returns the other recalled values.
+func (r *Merged) recalledPast(h Heads) Heads { return slices.DeleteFunc(r.Recalled(h), h.HoldsPast) }
+
+// showRecalled lists those as old ones.
+func (r *Merged) showRecalled(h Heads, path string) (out []Value) {
+	for _, w := range r.recalledPast(h) {
+		v := w.Plain().Show(path, false)
+		v.Replaced, v.Unapplied = true, w.Flags&codec.WriteWasHeld != 0
+		out = append(out, v)
+	}
+	return out
+}
+
+// OnlyHeldReserves reports whether nothing is left of a record, applied or held, but reserves that wait for the owner.
+func (r *Merged) OnlyHeldReserves(h Heads) bool {
+	return r.hollow && !r.hasRemains(h) && len(r.recalledPast(h)) == 0 && !slices.ContainsFunc(r.live, func(c *Change) bool { return !c.Applied() })
 }
 
 // HasChunks reports whether the device stores all of a write's attachment.

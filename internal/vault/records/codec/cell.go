@@ -138,7 +138,7 @@ func (c Cell) IsReserve() bool {
 	return c.Key[0] == TagFieldReserve || c.Key[0] == TagFileReserve || c.IsPastReserve()
 }
 
-// IsPastReserve reports whether it is a reserve for the history.
+// IsPastReserve reports whether it is a reserve with its value's date.
 func (c Cell) IsPastReserve() bool {
 	return c.Key[0] == TagPastReserve
 }
@@ -147,17 +147,21 @@ func (c Cell) IsPastReserve() bool {
 // history drops, but of no valid field, so it lists none.
 const PastFilePrefix = string(TagPastReserve) + "\x00"
 
-// PastReserve returns the reserve of a value for the history. It is not Valid if an attachment's name leaves no room.
-func (c Cell) PastReserve() Cell {
-	prefix := string(TagPastReserve)
-	if c.Key[0] == TagFile {
-		prefix = PastFilePrefix
+// Reserve returns the reserve of a value.
+func (c Cell) Reserve() Cell {
+	c.Flags &^= WriteFiller | WriteRevives | WriteInLine
+	switch name := c.Key[1:]; {
+	case c.Key[0] != TagFile:
+		c.Key = string(TagPastReserve) + name
+	case len(name) < MaxName:
+		c.Key = PastFilePrefix + name
+	default: // The name leaves no room for the longer prefix.
+		c.Key = string(TagFileReserve) + name
 	}
-	c.Key = prefix + c.Key[1:]
 	return c
 }
 
-// ReserveKey returns the key of the reserves of a field or an attachment.
+// ReserveKey returns the key under which releases up to 0.7.0 also reserved the present value of a field or an attachment.
 func ReserveKey(key string) string {
 	if key[0] == TagFile {
 		return string(TagFileReserve) + key[1:]

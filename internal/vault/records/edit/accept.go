@@ -96,39 +96,15 @@ func newAccepting(e *Editor, r *records.Merged) *accepting {
 }
 
 func (a *accepting) run(chosen []records.Write) {
-	isPast := func(w records.Write) bool {
-		return w.IsReserve() && a.State.Shown(w.Of.Header().Record).Heads(nil).IsPast(w)
-	}
-	a.markDiscarded(slices.DeleteFunc(slices.Clone(chosen), func(w records.Write) bool { return !isPast(w) })) // See heldPast.
-	reserves := slices.DeleteFunc(slices.Clone(chosen), func(w records.Write) bool { return !w.IsReserve() || isPast(w) })
+	a.markDiscarded(slices.DeleteFunc(slices.Clone(chosen), func(w records.Write) bool { return !w.IsReserve() })) // See heldPast.
 	writes := a.withMarks(slices.DeleteFunc(chosen, records.Write.IsReserve))
-	a.acceptReserves(slices.DeleteFunc(slices.Clone(reserves), func(reserve records.Write) bool { return a.supersede(writes, reserve) }))
 	for _, w := range writes {
 		a.chosen[w.Slot()] = true
 	}
 	for _, w := range writes {
 		a.inPlaceOf(w)
 	}
-	a.name(append(writes, reserves...))
-}
-
-// supersede reports whether some held writes have replaced the value of a reserve, in sight of that. Their author has then
-// dropped the reserve, with them or before.
-func (a *accepting) supersede(writes []records.Write, reserve records.Write) bool {
-	return slices.ContainsFunc(a.held, func(c *records.Change) bool {
-		drop, ok := c.Find(reserve.Key)
-		if !ok || !drop.Unset() || !c.Names(reserve.Of.ID()) && !c.Names(a.State.FirstOf(reserve.Of.ID())) {
-			return false
-		}
-		chosen := slices.ContainsFunc(writes, func(w records.Write) bool { return w.Slot() == drop.Slot() })
-		return slices.ContainsFunc(writes, func(w records.Write) bool { return w.Key == reserve.Plain().Key && (chosen || follows(w.Of, c)) })
-	})
-}
-
-// follows reports whether one device wrote a held change after another. The order of copies says nothing.
-func follows(c, earlier *records.Change) bool {
-	a, b := c.Source(), earlier.Source()
-	return c.HeldAsSigned() && earlier.HeldAsSigned() && a.Author == b.Author && a.Seq > b.Seq
+	a.name(writes)
 }
 
 // withMarks adds to some held values the bookkeeping of their edits, such as ties and the mark that beats a

@@ -66,11 +66,6 @@ func values(s *records.State, ids []string) (map[uint64][]records.Write, error) 
 				}
 			}
 		}
-		if r.Tally().Held > 0 {
-			for _, w := range r.Stranded(r.Heads(nil)) {
-				p.Offer(w.Handle(), place{w.Of, w.Index})
-			}
-		}
 		for _, w := range slices.Concat(r.Recalled(r.Heads(nil)), s.SalvagedPast(r), s.HeldPast(r)) {
 			p.Offer(w.Handle(), place{w.Of, w.Index})
 		}

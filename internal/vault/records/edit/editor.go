@@ -254,9 +254,11 @@ func (e *Editor) Change(r *records.Merged, writes []Staged, base []codec.ChangeI
 	if active && index(codec.KeyPath) < 0 {
 		writes[i].Value = writes[i].Value[:1] + r.Path()
 	}
-	e.settleReserves(r, h, writes, i >= 0 && !active)
+	if i >= 0 && !active {
+		e.settleReserves(r, h)
+	}
 	if active && (r.Trashed() || !plain && slices.ContainsFunc(h.Of(codec.KeyState), records.Write.Removes)) {
-		e.keepReserves(r, h, writes)
+		e.keepReserves(r, h)
 	}
 	header := e.Header(r.ID(), 1)
 	if header.Flags = e.Flags; e.State.ErasedIn(r) > 0 || h.Nameless() {

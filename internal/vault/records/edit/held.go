@@ -21,7 +21,7 @@ func Discard(s *records.State, now int64, random io.Reader, ids ...string) (reco
 			r := s.Shown(id)
 			h := r.Heads(nil)
 			listed := slices.DeleteFunc(values[id], func(w records.Write) bool { return h.Has(records.DiscardKey(w)) })
-			if len(listed) == int(r.Tally().Held) && (whollyHeld(s, r, h) || r.OnlyReserves()) {
+			if len(listed) == int(r.Tally().Held) && (whollyHeld(s, r, h) || r.OnlyHeldReserves(h)) {
 				if err := s.AwaitErasures(r); err != nil {
 					return err
 				}

@@ -23,13 +23,15 @@ func inTheTrash(t *testing.T) (a, b *recordstest.Device) {
 	return a, b
 }
 
+func wasPresent(v records.Value) bool { return v.Value == "third" || v.Value == "me" }
+
 func TestARestoreThatCrossesAnEmptiedTrashKeepsOldPasswords(t *testing.T) {
 	a, b := inTheTrash(t)
 	a.Restore("site")
 	recordstest.Equal(t, "history before the purge", a.PasswordsInHistory(), []string{"third", "second", "first"})
 	emptyTrashApart(t, a, b)
-	recordstest.Equal(t, "history beside the held password", b.PasswordsInHistory(), []string{"second", "first"})
-	b.Accept(b.Held()...)
+	recordstest.Equal(t, "history after it", b.PasswordsInHistory(), []string{"third", "second", "first"})
+	restoreValues(b, wasPresent)
 	recordstest.Meet(a, b)
 	a.Compact()
 	a.Want("site", "username", "me", "password", "third")
@@ -40,7 +42,7 @@ func TestARestoreThatCrossesAnEmptiedTrashKeepsOldPasswords(t *testing.T) {
 	recordstest.Meet(a, b)
 	a.Restore("site")
 	emptyTrashApart(t, a, b)
-	a.Accept(a.Held()...)
+	restoreValues(a, wasPresent)
 	history := recordstest.Must(a.History("site"))
 	first := history[slices.IndexFunc(history, func(v records.Value) bool { return v.Value == "first" })]
 	if _, err := edit.Accept(a.State, a.Now, a.Random, first.ID); err == nil {
@@ -70,11 +72,8 @@ func TestOldPasswordsDoNotOutliveAPurgeOutOfSight(t *testing.T) {
 	a, b = inTheTrash(t)
 	a.Restore("site")
 	emptyTrashApart(t, a, b)
-	held := a.Held()
-	a.Discard(held[slices.IndexFunc(held, func(v records.Value) bool { return v.Value == "third" })])
-	recordstest.Equal(t, "keeps a discarded one", a.Keeps("third"), false)
-	a.Discard(a.Held()...)
-	recordstest.Equal(t, "keeps one of a record that is discarded", a.Keeps("second"), false)
+	a.Purge("site")
+	recordstest.Equal(t, "keeps one of a record that is purged again", a.Keeps("third") || a.Keeps("second"), false)
 }
 
 func TestARestoreTakesTheLargestOldValue(t *testing.T) {
@@ -103,7 +102,7 @@ func TestARestoreOfAnEarlierReleaseGetsItsReserves(t *testing.T) {
 	a.Save(edit.Reserve(atUpgrade, a.Now, a.Random, edit.Unreserved(a.State, all)))
 	recordstest.Equal(t, "records that still lack them", len(edit.Unreserved(a.State, all)), 0)
 	recordstest.Meet(a, b)
-	b.Accept(b.Held()...)
+	restoreValues(b, wasPresent)
 	b.Want("site", "username", "me", "password", "third")
 	recordstest.Equal(t, "history", b.PasswordsInHistory(), []string{"third", "second", "first"})
 }

@@ -2,9 +2,11 @@ package edit_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/codec"
 	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/records/recordstest"
 )
@@ -15,7 +17,16 @@ func emptyTrashApart(t *testing.T, a, b *recordstest.Device) {
 	emptied := recordstest.Checkpoint(t, b.Batches)
 	b.State = recordstest.Load(t, nil, emptied)
 	recordstest.Meet(a, b)
-	recordstest.Equal(t, "held on both", a.Held(), b.Held())
+	recordstest.Equal(t, "records on both", a.Paths(true), b.Paths(true))
+}
+
+// restoreValues makes some values of a record's history current.
+func restoreValues(d *recordstest.Device, keep func(records.Value) bool) {
+	d.Choose(slices.DeleteFunc(recordstest.Must(d.History("site")), func(v records.Value) bool { return !v.Replaced || !keep(v) })...)
+}
+
+func inHistory(d *recordstest.Device, value string) bool {
+	return slices.Contains(recordstest.Texts(recordstest.Must(d.History("site"))), value)
 }
 
 // crossedRestore returns a pair on which a restore of "site" has crossed its purge.
@@ -40,9 +51,10 @@ func TestRecordThatCameBackOutlivesAnEmptiedTrash(t *testing.T) {
 		a.Want("site", "username", "me", "password", "first")
 		a.WantCounts(1, 0, 0)
 		emptyTrashApart(t, a, b)
-		recordstest.Equal(t, "held", recordstest.Must(b.Get("site")).Held, []string{records.FieldFile + "codes", "password", "username"})
+		b.Want("site")
+		b.WantCounts(1, 1, 0)
 		recordstest.Equal(t, "chunks that a checkpoint keeps", b.AppliedAttachments(), file.Chunks)
-		b.Accept(b.Held()...)
+		restoreValues(b, func(v records.Value) bool { return v.Field != records.FieldState })
 		recordstest.Meet(a, b)
 		for _, d := range []*recordstest.Device{a, b} {
 			d.Want("site", "username", "me", "password", "first")
@@ -53,45 +65,91 @@ func TestRecordThatCameBackOutlivesAnEmptiedTrash(t *testing.T) {
 }
 
 func TestValuesThatOutlivedAPurgeCanBeErased(t *testing.T) {
-	for name, erase := range map[string]func(*recordstest.Device){
-		"discard":    func(d *recordstest.Device) { d.Discard(d.Held()...) },
-		"one by one": func(d *recordstest.Device) { d.Discard(d.Held()[0]); d.Discard(d.Held()...) },
-		"purge":      func(d *recordstest.Device) { d.Purge("site") },
-	} {
-		t.Run(name, func(t *testing.T) {
-			a, _ := crossedRestore(t)
-			erase(a)
-			a.WantCounts(0, 0, 0)
-			recordstest.Equal(t, "keeps anything", a.Keeps("first") || a.Keeps("site") || a.Keeps("username"), false)
-		})
-	}
+	a, _ := crossedRestore(t)
+	a.Purge("site")
+	a.WantCounts(0, 0, 0)
+	recordstest.Equal(t, "keeps anything", a.Keeps("first") || a.Keeps("site") || a.Keeps("username"), false)
+
+	a, _ = crossedRestore(t)
+	a.Choose(a.Conflicts()[0].Values...)
+	a.PurgeHistory("site")
+	recordstest.Equal(t, "keeps a value", a.Keeps("first") || a.Keeps("username"), false)
 }
 
 func TestValuesThatOutlivedAPurgeOutliveOtherCommands(t *testing.T) {
 	a, _ := crossedRestore(t)
 	a.Remove("site")
 	a.Restore("site")
+	a.Undo(a.Set("site", "password", "typo"))
 	a.Set("site", "password", "second")
-	recordstest.Equal(t, "history has the password", slices.Contains(recordstest.Texts(recordstest.Must(a.History("site"))), "first"), true)
-	recordstest.Equal(t, "held", recordstest.Texts(a.Held()), []string{"me"})
-	a.Choose(a.Held()...)
+	a.Compact()
+	recordstest.Equal(t, "history has the password", inHistory(a, "first"), true)
+	restoreValues(a, func(v records.Value) bool { return v.Value == "me" })
 	a.Want("site", "username", "me", "password", "second")
 	a.WantCounts(1, 0, 0)
 }
 
-func TestAConflictOutlivesAnEmptiedTrash(t *testing.T) {
+func TestBothSidesOfAConflictOutliveAnEmptiedTrash(t *testing.T) {
 	a, b := recordstest.Pair(t)
 	a.Set("site", "password", "a's")
 	b.Set("site", "password", "b's")
 	recordstest.Meet(a, b)
-	before := recordstest.Texts(a.Conflicts()[0].Values)
 	a.Remove("site")
 	recordstest.Meet(a, b)
 	a.Restore("site")
 	emptyTrashApart(t, a, b)
+	recordstest.Equal(t, "history has both", inHistory(b, "a's") && inHistory(b, "b's"), true)
+}
+
+// Releases up to 0.5.0 reserved only the present values, under other keys.
+func TestAStoredReserveOfAPresentValueJoinsTheHistory(t *testing.T) {
+	a, b := recordstest.Pair(t)
+	a.Remove("site")
+	recordstest.Meet(a, b)
+	a.Save(edit.Draft(a.State, a.Now, a.Random, func(e *edit.Editor) error {
+		r := a.Lookup("site")
+		restored := edit.Over(r.Heads(nil), codec.Cell{Key: codec.KeyState, Value: string(codec.StateRestored) + "site"})
+		e.Emit(e.Header(r.ID(), 1), []edit.Staged{{Cell: codec.Cell{Key: "Fpassword", Value: "first"}, Fresh: true}, {Cell: codec.Cell{Key: "Fusername", Value: "me"}, Fresh: true}}, nil)
+		e.Emit(e.Header(r.ID(), 1), []edit.Staged{restored}, nil)
+		return nil
+	}))
+	emptyTrashApart(t, a, b)
+	b.WantCounts(1, 1, 0)
+	b.Remove("site")
+	b.Restore("site")
+	b.Compact()
+	restoreValues(b, func(v records.Value) bool { return v.Field != records.FieldState })
+	b.Want("site", "username", "me", "password", "first")
+}
+
+func TestAnAttachmentWithTheLongestNameHasAReserve(t *testing.T) {
+	a, b := recordstest.Pair(t)
+	name, file := strings.Repeat("n", records.MaxName), recordstest.ChunkStore{}.Seal(a, []byte("123"))
+	a.Save(edit.Attach(a.State, a.Now, a.Random, "site", name, file))
+	a.Remove("site")
+	recordstest.Meet(a, b)
+	a.SetStore(recordstest.StoresAll)
+	a.Restore("site")
+	emptyTrashApart(t, a, b)
+	restoreValues(b, func(v records.Value) bool { return v.Field == records.FieldFile+name })
+	recordstest.Equal(t, "attachment", recordstest.Must(b.File("site", name)), file)
+}
+
+func TestAReserveIsNoRivalToAHeldValueThatIsAccepted(t *testing.T) {
+	a, b := recordstest.Pair(t)
+	late := recordstest.NewDevice(t, 3)
+	recordstest.Meet(a, late)
+	late.Set("site", "password", "newer")
+	a.Remove("site")
+	recordstest.Meet(a, b)
+	a.Restore("site")
+	emptyTrashApart(t, a, b)
+	a.Receive(late.Batches...)
+	a.Hold(late, 0)
 	a.Accept(a.Held()...)
-	a.WantCounts(1, 1, 0)
-	recordstest.Equal(t, "conflict", recordstest.Texts(a.Conflicts()[0].Values), before)
+	a.Want("site", "password", "newer")
+	a.WantCounts(1, 0, 0)
+	recordstest.Equal(t, "history", a.PasswordsInHistory(), []string{"newer", "first"})
 }
 
 func TestAReserveIsNotOfferedInPlaceOfANewerValue(t *testing.T) {
@@ -104,8 +162,9 @@ func TestAReserveIsNotOfferedInPlaceOfANewerValue(t *testing.T) {
 	a.Restore("site")
 	emptyTrashApart(t, a, b)
 	recordstest.Meet(a, c)
-	a.Accept(a.Held()...)
-	a.Want("site", "username", "me", "password", "newer")
+	a.Want("site", "password", "newer")
+	recordstest.Equal(t, "held", len(a.Held()), 0)
+	recordstest.Equal(t, "history has the others", inHistory(a, "first") && inHistory(a, "me"), true)
 }
 
 func TestAReserveGoesWithItsValue(t *testing.T) {
@@ -117,11 +176,10 @@ func TestAReserveGoesWithItsValue(t *testing.T) {
 	for range records.FormerDepth + 1 {
 		a.Set("site", "password", "later")
 	}
-	recordstest.Equal(t, "reserves of the password", len(a.Lookup("site").Heads(nil).Reserves().Of("Fpassword")), 0)
 	a.Remove("site")
 	a.KeepFormerDepth() // Then only a reserve could keep it.
 	recordstest.Equal(t, "keeps the first password", a.Keeps("first"), false)
-	recordstest.Equal(t, "reserves in the trash", len(a.Lookup("site").Heads(nil).Reserves()), 0)
+	recordstest.Equal(t, "reserves in the trash", a.Lookup("site").Heads(nil).HasReserves(), false)
 	a.Restore("site")
 	a.Purge("site")
 	recordstest.Equal(t, "keeps anything", a.Keeps("later") || a.AppliedAttachments() != nil, false)
@@ -140,49 +198,6 @@ func TestARemovedDevicesRestoreUndoesNoPurge(t *testing.T) {
 	a.Discard(a.Held()...)
 	a.WantCounts(0, 0, 0)
 	recordstest.Equal(t, "keeps the password", a.Keeps("first"), false)
-}
-
-// The purge has erased what would show whether the held value replaced the other.
-func TestAReserveConflictsWithAHeldValueThatIsAcceptedWithIt(t *testing.T) {
-	a, b := recordstest.Pair(t)
-	late := recordstest.NewDevice(t, 3)
-	recordstest.Meet(a, late)
-	late.Set("site", "password", "newer")
-	a.Remove("site")
-	recordstest.Meet(a, b)
-	a.Restore("site")
-	emptyTrashApart(t, a, b)
-	a.Receive(late.Batches...)
-	a.Hold(late, 0)
-	a.Accept(a.Held()...)
-	a.Want("site", "username", "me", "password", "newer")
-	a.WantCounts(1, 1, 0)
-	recordstest.Equal(t, "conflict", recordstest.Texts(a.Conflicts()[0].Values), []string{"newer", "first"})
-}
-
-func TestUndoHoldsAReserveAgain(t *testing.T) {
-	set := func(d *recordstest.Device) string { return d.Set("site", "password", "typo") }
-	accept := func(d *recordstest.Device) string {
-		return d.Save(edit.Accept(d.State, d.Now, d.Random, recordstest.IDsOf(d.Held())...))
-	}
-	for _, edit := range []func(*recordstest.Device) string{set, accept} {
-		for _, forgets := range []bool{false, true} {
-			a, _ := crossedRestore(t)
-			held := recordstest.Texts(a.Held())
-			for range 2 {
-				made := edit(a)
-				if forgets {
-					a.Compact()
-				}
-				a.Undo(made)
-				recordstest.Equal(t, "held", slices.Sorted(slices.Values(recordstest.Texts(a.Held()))), slices.Sorted(slices.Values(held)))
-				a.Want("site")
-			}
-			accept(a)
-			a.Want("site", "username", "me", "password", "first")
-			a.WantCounts(1, 0, 0)
-		}
-	}
 }
 
 func TestEditingARecordOfReservesLeavesItsPathToTheLiveOne(t *testing.T) {

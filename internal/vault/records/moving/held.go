@@ -20,13 +20,13 @@ func Bring(s *records.State, now int64, random io.Reader, from Former) (d record
 	objections := m.objections()
 	absent := absentChunks(s)
 	for _, r := range from.records() {
-		b := bringing{mover: m, absent: absent, objections: objections, asValue: map[records.Slot]bool{}, wanted: map[records.Slot]bool{}, made: map[records.Slot][]codec.ChangeID{}}
+		b := bringing{mover: m, absent: absent, objections: objections, alone: map[records.Slot]bool{}, wanted: map[records.Slot]bool{}, made: map[records.Slot][]codec.ChangeID{}}
 		b.path = b.pathToKeep(r)
 		news := b.bringPast(r, b.withoutOutdated(r, b.news(r, had)))
 		for _, w := range news {
 			b.wanted[w.Slot()], b.taken[ticketOf(w)] = true, true
 			b.noteCopy(w)
-			if w.Notable() || b.asValue[w.Slot()] {
+			if w.Notable() {
 				m.values++
 			}
 		}
@@ -35,7 +35,6 @@ func Bring(s *records.State, now int64, random io.Reader, from Former) (d record
 		}
 		b.name(news)
 		b.bridge(r, news)
-		b.noteDroppedReserves(r, news)
 	}
 	m.bringPurges(had)
 	m.object(objections)
@@ -58,7 +57,7 @@ type bringing struct {
 	*mover
 	absent          map[format.Hash]bool // in the new vault
 	objections      objections
-	wanted, asValue map[records.Slot]bool
+	wanted, alone map[records.Slot]bool
 	made            map[records.Slot][]codec.ChangeID // the answers of inPlaceOf
 	// byTime has the new vault's changes to each twin.
 	byTime map[uint64]map[int64][]*records.Change
@@ -88,29 +87,12 @@ func (b *bringing) news(r *records.Merged, had tickets) []records.Write {
 	for _, w := range news {
 		edits[w.Of.Source().Edit] = edits[w.Of.Source().Edit] || w.Notable()
 	}
-	// A reserve is accepted with its restore. One that is listed here, and comes without that, is held as a value.
-	h := r.Heads(nil)
-	for _, w := range slices.Concat(r.Stranded(h), r.Recalled(h)) {
-		// A past one matters only as the last copy of its value.
-		needless := w.IsPastReserve() && there != nil && there.Visible() && there.HasHad(w.Plain())
-		b.asValue[w.Slot()] = !edits[w.Of.Source().Edit] && !needless
+	// A reserve is accepted with its restore. One that is listed here, and comes without that, is held by itself.
+	for _, w := range r.Recalled(r.Heads(nil)) {
+		needless := there != nil && there.Visible() && there.HasHad(w.Plain())
+		b.alone[w.Slot()] = !edits[w.Of.Source().Edit] && !needless
 	}
-	return slices.DeleteFunc(news, func(w records.Write) bool { return !edits[w.Of.Source().Edit] && !b.asValue[w.Slot()] })
-}
-
-// noteDroppedReserves keeps a later follower from bringing, as a value, a reserve that one of some news has taken up.
-func (b *bringing) noteDroppedReserves(r *records.Merged, news []records.Write) {
-	values := map[records.KeyedValue]bool{}
-	for _, w := range news {
-		values[w.FieldValue()] = values[w.FieldValue()] || w.IsValue()
-	}
-	for c := range r.All() {
-		for w := range c.Writes() {
-			if w.IsReserve() && w.Dead() && !w.Erased() && values[w.FieldValue()] {
-				b.taken[ticketOf(w)] = true
-			}
-		}
-	}
+	return slices.DeleteFunc(news, func(w records.Write) bool { return !edits[w.Of.Source().Edit] && !b.alone[w.Slot()] })
 }
 
 // withErasedMarks adds the marks that a purge of the history has taken from some values. Only its mark lets an edit beat a delete.
@@ -132,7 +114,7 @@ func (b *bringing) withErasedMarks(r *records.Merged, writes []records.Write) (a
 
 // hasFirst reports whether a write only repeats one that the new vault has taken.
 func (b *bringing) hasFirst(w records.Write, had tickets) bool {
-	return slices.ContainsFunc(b.originals(w), had.cover) || b.revivedAndReplaced(w)
+	return slices.ContainsFunc(b.originals(w), had.cover)
 }
 
 // originals returns the equal writes for which an applied one stands.
@@ -160,28 +142,6 @@ func (b *bringing) noteCopy(w records.Write) {
 	}
 }
 
-// revivedAndReplaced reports whether a write accepts a reserve that the first device had accepted too, and then replaced.
-func (b *bringing) revivedAndReplaced(w records.Write) bool {
-	reserve, ok := b.reserveOf(w)
-	there := b.to.Twin(w.Of.Header().Record)
-	if !ok || !w.Of.Revives() || !w.Of.Applied() || there == nil || !b.had[ticketForDropped(reserve)] {
-		return false
-	}
-	return slices.ContainsFunc(there.History(), func(c *records.Change) bool {
-		old, ok := c.Find(w.Key)
-		return ok && old.Dead() && old.Flags&codec.WriteRevives != 0 && old.Same(w.Cell)
-	})
-}
-
-// reserveOf returns the reserve that a write has taken up.
-func (b *bringing) reserveOf(w records.Write) (records.Write, bool) {
-	id, isCopy := w.Of.Accepts()
-	if !isCopy || !w.IsValue() || b.relics[id] == nil {
-		return records.Write{}, false
-	}
-	return b.relics[id].Find(codec.ReserveKey(w.Key))
-}
-
 // withoutOutdated leaves out of some news each copy that is outdated by another among them, which has been replaced.
 func (b *bringing) withoutOutdated(r *records.Merged, news []records.Write) []records.Write {
 	h, replaced := r.Heads(nil), map[records.Slot]bool{}
@@ -191,15 +151,17 @@ func (b *bringing) withoutOutdated(r *records.Merged, news []records.Write) []re
 	return slices.DeleteFunc(news, func(w records.Write) bool { return !w.Dead() && h.Omits(w.Of) && replaced[b.from.First(w)] })
 }
 
-// bringPast takes out of some news the old values that none of the rest replaces, if the first device had purged the
-// record's history. It writes them as past reserves, which are then held, and which only join the history if accepted.
+// bringPast takes out of some news the reserves that come alone, and if the first device had purged the record's history,
+// the old values that none of the rest replaces. It writes them as reserves, which are then held, and which only join the history if accepted.
 func (b *bringing) bringPast(r *records.Merged, news []records.Write) []records.Write {
-	if there := b.to.Shown(r.ID()); len(news) == 0 || there == nil || !there.Visible() || !there.Heads(nil).HistoryPurged() {
+	if len(news) == 0 {
 		return news
 	}
+	there := b.to.Shown(r.ID())
+	purged := there != nil && there.Visible() && there.Heads(nil).HistoryPurged()
 	old, todo := map[records.Slot]bool{}, slices.DeleteFunc(slices.Clone(news), records.Write.Dead)
 	for _, w := range news {
-		old[w.Slot()] = w.Dead()
+		old[w.Slot()] = purged && w.Dead()
 	}
 	for ; len(todo) > 0; todo = todo[1:] {
 		for p := range b.from.ParentsOf(todo[0].Of) {
@@ -209,14 +171,15 @@ func (b *bringing) bringPast(r *records.Merged, news []records.Write) []records.
 		}
 	}
 	return slices.DeleteFunc(news, func(w records.Write) bool {
-		isOld := old[w.Slot()] && w.IsValue() || b.asValue[w.Slot()] && w.IsPastReserve()
-		if !isOld || !w.Plain().PastReserve().Valid() {
+		if isOld := old[w.Slot()] && w.IsValue() || b.alone[w.Slot()]; !isOld {
 			return false
 		}
 		e := b.editorFor(w, codec.BodyOriginal)
 		h := e.Header(w.Of.Header().Record, 0)
 		h.Flags, h.Time = codec.ChangeMoved, w.Of.Header().Time
-		e.Emit(h, []edit.Staged{{Cell: w.Plain().PastReserve(), Fresh: true}}, nil)
+		reserve := w.Plain().Reserve()
+		reserve.Flags |= codec.WriteFiller
+		e.Emit(h, []edit.Staged{{Cell: reserve, Fresh: true}}, nil)
 		b.taken[ticketOf(w)] = true
 		b.values++
 		return true
@@ -455,9 +418,6 @@ func isPartOf(c *records.Change, whole *records.Change) bool {
 // hold writes a value as a held change of its own, which therefore shares its parents with no other.
 func (b *bringing) hold(w records.Write, replaces []codec.ChangeID) codec.ChangeID {
 	e, c := b.editorFor(w, codec.BodyQuarantined), w.Cell
-	if b.asValue[w.Slot()] {
-		c = w.Plain().Cell
-	}
 	b.hint = cmp.Or(c.Hint(), b.hint)
 	b.clock = min(max(b.clock, b.to.Clock())+1, codec.MaxClock)
 	b.lastClock = max(b.lastClock, b.clock)
@@ -466,18 +426,8 @@ func (b *bringing) hold(w records.Write, replaces []codec.ChangeID) codec.Change
 		c, h.Flags = codec.PurgeCell(w.PurgesHistory()), codec.ChangeExact
 	}
 	fresh := w.Prior == 0 || len(replaces) == 0
-	if reserves := b.reserveBehind(w); len(reserves) == 1 && len(replaces) < codec.MaxParents {
-		h.Flags, replaces = codec.ChangeAccepted, append(replaces, reserves...)
-	}
 	// To replace too little only leaves a conflict, whereas an error would let a thief's edit stop the move.
 	e.Emit(h, []edit.Staged{{Cell: c, Replaces: replaces[:min(len(replaces), codec.MaxParents)], Fresh: fresh}}, made)
 	return made[c.Key]
 }
 
-// reserveBehind returns the counterpart of the reserve that a write has put in the history, so that it shares the fate of that.
-func (b *bringing) reserveBehind(w records.Write) []codec.ChangeID {
-	if reserve, ok := b.reserveOf(w); ok && w.Dead() && !w.Of.Revives() {
-		return b.counterparts(reserve)
-	}
-	return nil
-}

@@ -237,9 +237,6 @@ func (m *mover) sortOut(r *records.Merged) (old, current []records.Write) {
 		if live && w.Key == codec.KeyState && h.Nameless() { // It may have its path from a held write that is not moved.
 			as.Value = as.Value[:1] + r.Path()
 		}
-		if live && as.Unset() && as.Uncovers(h.Reserves()) {
-			as.Flags |= codec.WriteFiller
-		}
 		if live && !recalled {
 			current = append(current, apart.Renamed(as))
 		}

@@ -17,7 +17,7 @@ func EarlierFiles(s *records.State) []EarlierFile { return SurveyEarlierFiles(s)
 // SurveyEarlierFiles is EarlierFiles in steps.
 func SurveyEarlierFiles(s *records.State) *records.Survey[EarlierFile] {
 	return records.NewSurvey(s, func(r *records.Merged, emit func(string, EarlierFile)) {
-		if !r.Visible() || r.Hollow() {
+		if !r.Visible() {
 			return
 		}
 		earlier := s.OtherPast(r)

@@ -171,6 +171,5 @@ func TestAnExportNamesAnOldAttachmentThatOnlyAReserveHas(t *testing.T) {
 	a.Restore("site")
 	b.Purge("site")
 	recordstest.Meet(a, b)
-	a.AcceptAllHeld()
 	recordstest.Equal(t, "left out", transfer.EarlierFiles(a.State), []transfer.EarlierFile{{Path: "site", Name: "codes"}})
 }

@@ -233,15 +233,8 @@ func (u *reverting) planKey(key string) error {
 	} else if key == codec.KeyPath {
 		return u.planFirstName()
 	}
-	var reserves []codec.Cell
-	if shown.Unset() && len(good) == 0 {
-		reserves = u.takenUp(key)
-	}
-	if reserves == nil && len(values) <= 1 && !current.Conflicting() && shown.Same(current[0].Cell) {
+	if len(values) <= 1 && !current.Conflicting() && shown.Same(current[0].Cell) {
 		return nil
-	}
-	for _, c := range reserves {
-		u.beneath = append(u.beneath, edit.Over(u.heads, c))
 	}
 	staying := func(w records.Write) bool {
 		return slices.ContainsFunc(good, func(g records.Write) bool { return g.Of == w.Of && !g.Same(shown) })
@@ -341,22 +334,3 @@ func (u *reverting) write(e *edit.Editor) {
 	e.Change(u.r, writes, nil)
 }
 
-// takenUp returns, as reserves, the held values that the undone edits wrote into a field by accepting or replacing them.
-func (u *reverting) takenUp(key string) (reserves []codec.Cell) {
-	if !(codec.Cell{Key: key}).Content() {
-		return nil
-	}
-	held := u.r.Stranded(u.heads).Of(codec.ReserveKey(key))
-	for _, w := range u.written.Of(key) {
-		_, named := w.Of.Accepts() // Releases up to 0.6.0 do not name it.
-		drops := func(c *records.Change) bool {
-			drop, ok := c.Find(codec.ReserveKey(key))
-			return ok && drop.Unset() && c.Source().Edit == w.Of.Source().Edit && (!named || slices.ContainsFunc(slices.Collect(w.Of.Header().ParentIDs()), c.Names))
-		}
-		alone := w.Prior == 0 && !w.Unset() && w.Of.Header().Count == 1
-		if w.Key = codec.ReserveKey(key); alone && u.undoes(w) && slices.ContainsFunc(slices.Collect(u.r.All()), drops) && !slices.ContainsFunc(held, w.SameReserve) {
-			held, reserves = append(slices.Clip(held), w), append(reserves, w.Cell)
-		}
-	}
-	return reserves
-}

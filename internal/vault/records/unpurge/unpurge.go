@@ -300,9 +300,7 @@ func revive(e *edit.Editor, r revival, lacks func(records.Write) bool) {
 	for _, w := range slices.DeleteFunc(r.held, lacks) { // As a past reserve it is in the history, and can never apply by itself.
 		at := e.Header(id, step)
 		at.Time, w.Flags = w.Of.Header().Time, w.Flags|codec.WriteWasHeld
-		if reserve := w.PastReserve(); reserve.Valid() {
-			e.Emit(at, []edit.Staged{{Cell: reserve, Fresh: true}}, nil)
-		}
+		e.Emit(at, []edit.Staged{{Cell: w.Reserve(), Fresh: true}}, nil)
 	}
 	e.Chunks = chunks + int(r.Tally().Chunks)
 	closing := stageMarks(append([]string{r.mark}, r.lives...))
