@@ -278,8 +278,8 @@ func (t *turn) purgeHistory() {
 	}
 }
 
-// requireConfirmed says that no device lacks a decision on the record of which this one knows. A purge of the record
-// may have erased every trace of the earlier ones.
+// requireConfirmed says that no device lacks a decision on the record, or another device's edit, of which this one knows.
+// A purge of the record may have erased every trace of the earlier ones.
 func (t *turn) requireConfirmed() {
 	for _, e := range slices.Backward(t.on.knows.events()) {
 		if e.record == t.e.record && !e.held && slices.ContainsFunc(e.writes, func(w *write) bool { return w.value == ofRecord }) {
@@ -287,7 +287,7 @@ func (t *turn) requireConfirmed() {
 		}
 		_, here := t.edits[e]
 		decides := slices.Contains([]string{"accept", "discard", "untrash", "purge-history"}, e.command)
-		if here && decides && !e.held && e.record == t.e.record && slices.ContainsFunc(t.devices[:], func(d *device) bool { return !d.knows[e] }) {
+		if here && (decides || e.author != t.on.author) && !e.held && e.record == t.e.record && slices.ContainsFunc(t.devices[:], func(d *device) bool { return !d.knows[e] }) {
 			fail("unrefused", "a purge of the history, while a device lacks the %s", e.command)
 		}
 	}

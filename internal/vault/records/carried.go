@@ -129,3 +129,8 @@ func (r *Merged) HasOriginalOf(c *Change) bool {
 	}
 	return false
 }
+
+// keepsKnownValue reports whether a change is the kept copy of a value that the record has, or has had, in another write.
+func (r *Merged) keepsKnownValue(c *Change) bool {
+	return c.isKept() && (r.HasOriginalOf(c) || slices.ContainsFunc(c.AppendLive(nil), r.HasHad))
+}

@@ -248,7 +248,7 @@ func (r *Merged) IdleRemovals(h Heads) []Write {
 func (r *Merged) undecided(h Heads) (out []Write) {
 	out = r.heldPast(h)
 	for _, c := range r.live {
-		if c.Applied() || c.void || c.outdated || r.acceptsHeldPurge(c) || r.restsOnDiscard(c) || c.isKept() && r.HasOriginalOf(c) {
+		if c.Applied() || c.void || c.outdated || r.acceptsHeldPurge(c) || r.restsOnDiscard(c) || r.keepsKnownValue(c) {
 			continue
 		}
 		for w := range c.Writes() {

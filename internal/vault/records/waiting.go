@@ -52,13 +52,14 @@ func (c *Change) decision(saves map[uint64]bool) string {
 }
 
 // AwaitRecord fails with ErrUnconfirmed while some paired device has not confirmed a decision about a record or its twins.
-// If the record has discarded values, it also waits for saves. Those values can only be erased by writing the present
-// one again, and a removal or a move may yet show that to be another.
+// It also waits for other devices' saves, since a removal or a move could hold one and bring back what it had replaced.
+// This device's own are held only together with its purge. But if the record has discarded values, it waits for those too:
+// such values can only be erased by writing the present one again, and that must not turn out to be another.
 func (s *State) AwaitRecord(r *Merged) error {
 	discarded := slices.ContainsFunc(s.WholeFamily(r).live, func(c *Change) bool {
 		return !c.Applied() && slices.ContainsFunc(c.AppendLive(nil), func(w Write) bool { return w.Content() || w.Key == codec.KeyPath })
 	})
-	return s.await(s.changesAbout(r), s.inRecord(r), discarded)
+	return s.await(s.changesAbout(r), s.inRecord(r), func(o Origin) bool { return discarded || s.Revocable != nil && s.Revocable(o) })
 }
 
 // AwaitErasures fails with ErrUnconfirmed while a removal may yet hold another device's purge or discard in a record. What
@@ -71,7 +72,7 @@ func (s *State) AwaitErasures(r *Merged) error {
 	if len(hiding) == 0 {
 		return nil
 	}
-	return s.await(hiding, s.inRecord(r), false)
+	return s.await(hiding, s.inRecord(r), noSaves)
 }
 
 // hides reports whether a change has a discard, or the list of a purge.
@@ -107,9 +108,12 @@ func (s *State) changesAbout(r *Merged) (changes []*Change) {
 }
 
 // AwaitAll is AwaitRecord for the whole vault.
-func (s *State) AwaitAll() error { return s.await(slices.Collect(maps.Values(s.changes)), "", false) }
+func (s *State) AwaitAll() error { return s.await(slices.Collect(maps.Values(s.changes)), "", noSaves) }
 
-func (s *State) await(changes []*Change, where string, savesToo bool) error {
+func noSaves(Origin) bool { return false }
+
+// await waits for the decisions among some changes, and for the other edits that alsoSave picks.
+func (s *State) await(changes []*Change, where string, alsoSave func(Origin) bool) error {
 	if s.Unconfirmed == nil {
 		return nil
 	}
@@ -129,7 +133,7 @@ func (s *State) await(changes []*Change, where string, savesToo bool) error {
 	var w wait
 	for _, c := range changes {
 		what := c.decision(saves)
-		if what == "" && savesToo && c.Applied() {
+		if what == "" && c.Applied() && alsoSave(c.src.Origin) {
 			what = "a save"
 		}
 		if what != "" {
