@@ -35,6 +35,19 @@ func (w *world) bankPassword(d *device) string {
 	return r.Fields["password"]
 }
 
+// restoreValue makes an earlier value current again.
+func (w *world) restoreValue(d *device, path, value string) {
+	w.Helper()
+	history, err := d.History(path)
+	w.ok(err)
+	i := slices.IndexFunc(history, func(v keystead.Value) bool { return v.Value == value })
+	if i < 0 {
+		w.Fatalf("%q is not in the history of %s", value, path)
+	}
+	_, err = d.Choose(history[i].ID)
+	w.ok(err)
+}
+
 func TestARestoreThatCrossesAnEmptiedTrashKeepsOldAttachments(t *testing.T) {
 	virtual(t, testARestoreThatCrossesAnEmptiedTrashKeepsOldAttachments)
 }
@@ -50,7 +63,7 @@ func testARestoreThatCrossesAnEmptiedTrashKeepsOldAttachments(t *testing.T) {
 		if w.ok(err); emptied {
 			w.purge(phone, "bank")
 			w.sendBundle(phone, laptop)
-			w.acceptAll(laptop)
+			w.restoreValue(laptop, "bank", "new password")
 		}
 		w.expect(laptop, "bank", "new password")
 		history, err := laptop.History("bank")

@@ -50,6 +50,22 @@ func (r *Merged) OutdatedCopy(of codec.ChangeID, key string) (Write, bool) {
 	return Write{}, false
 }
 
+// OutdatedBy returns the applied acceptances that a write has outdated, by replacing their held original or a held copy of that.
+func (s *State) OutdatedBy(r *Merged, w Write) (accepted []Write) {
+	for p := range s.ParentsOf(w.Of) {
+		old, ok := p.Find(w.Key)
+		if !ok || p.Applied() || s.First(old) == s.First(w) {
+			continue
+		}
+		for _, c := range r.live {
+			if other, ok := c.Find(w.Key); ok && c.outdated && c.Applied() && !c.void && !other.Dead() && s.First(other) == s.First(old) {
+				accepted = append(accepted, other)
+			}
+		}
+	}
+	return accepted
+}
+
 // Omits reports whether a change is outdated, and left out of these heads.
 func (h Heads) Omits(c *Change) bool {
 	return c.Applied() && (c.outdated || c.void) && !slices.ContainsFunc(h, func(w Write) bool { return w.Of == c })

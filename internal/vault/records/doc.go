@@ -35,15 +35,14 @@
 // A purge of the history alone leaves the present values as they are, and lists the writes to erase. It spares the first
 // write of a present value that was saved again, for its date. Only where a discarded held value would take a present
 // one with it is that written again; see carried.go. A restore from the trash that crosses it brings the old values
-// back as past reserves, which are then held. Discarding one erases it, and accepting one puts it in the history.
+// back as reserves, which are then held. Discarding one erases it, and accepting one puts it in the history.
 //
 // # Reserves
 //
-// A later write to a field drops its reserve, and so does a delete. A purge that has seen a reserve erases it. Setting
-// a field whose reserve is held puts that in the history, and undoing the edit holds it again. A record that has
-// nothing else is listed with no fields, yields its path to any other, even once it is edited, and is purged when the
-// last of them is discarded. Old attachments, the archive flag, the creation time and attachments that had not reached
-// the restoring device have no reserve. For 30 days `undo --paper` brings those back.
+// A reserve is never current, and no acceptance makes it so. A delete drops those that are not the last copies of their
+// values, and a purge that has seen one erases it. A record that has nothing else is listed with no fields, and yields its
+// path to any other, even once it is edited. The archive flag, the creation time and attachments that had not reached the
+// restoring device have no reserve. For 30 days `undo --paper` brings those back.
 //
 // # Copies and snapshots
 //

@@ -163,7 +163,7 @@ func (r *Merged) Remnant() bool { return r.remnant }
 func (r *Merged) hasRemains(h Heads) bool {
 	for c := range r.All() {
 		for w := range c.Writes() {
-			heldPast := !c.Applied() && w.Dead() && !w.Erased() && !c.void && r.Twin(c.Header().Record).erased == 0 && !h.Has(DiscardKey(w))
+			heldPast := !c.Applied() && w.Dead() && !w.Erased() && !c.void && !c.outdated && r.Twin(c.Header().Record).erased == 0 && !h.Has(DiscardKey(w))
 			if w.IsValue() && (heldPast || r.Remembers(w)) {
 				return true
 			}

@@ -8,7 +8,9 @@ import "slices"
 // HeldPast returns, newest first, the held values that have been replaced and that the history does not have otherwise.
 func (s *State) HeldPast(r *Merged) (past []Write) {
 	for _, c := range s.heldHistory(r) {
-		past = s.appendReplaced(past, c)
+		if !c.outdated { // Otherwise it shares the fate of its original, which may have been discarded.
+			past = s.appendReplaced(past, c)
+		}
 	}
 	return r.withoutRemembered(past)
 }

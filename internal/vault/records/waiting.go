@@ -75,14 +75,16 @@ func (s *State) AwaitErasures(r *Merged) error {
 	return s.await(hiding, s.inRecord(r), noSaves)
 }
 
-// hides reports whether a change has a discard, or the list of a purge.
-func (c *Change) hides() bool {
+// hides reports whether a change has a discard, or the list of a purge. Beside a value, a mark only settles an unlisted removal.
+func (c *Change) hides() (hides bool) {
 	for w := range c.Writes() {
-		if _, discards := w.Discards(); discards || w.listsPurged() {
-			return true
+		if w.IsValue() {
+			return false
 		}
+		_, discards := w.Discards()
+		hides = hides || discards || w.listsPurged()
 	}
-	return false
+	return hides
 }
 
 func (w Write) listsPurged() bool {

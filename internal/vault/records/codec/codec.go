@@ -60,7 +60,7 @@ const (
 	WriteRedate  = 4    // it dates a record that has outlived a purge, and is no creation
 	WriteRival   = 4    // under any other key: an import sets it beside the record's own value, which stays the one shown
 	WriteFiller  = 8    // a move made it up, to end old values or to name a held record
-	WriteRevives = 16   // it copies a reserve or a purged write, so the owner wants the value in spite of a purge
+	WriteRevives = 16   // it copies a purged write, or up to release 0.7.0 a reserve, so the owner wants the value in spite of a purge
 	WriteInLine  = 32   // it is of a move, and its author had seen the parent's write that it replaces
 	WriteWasHeld = 64   // it is the past reserve of a value that was never accepted
 	WriteBlank   = 0x80 // in a snapshot, the place of a forgotten write

@@ -248,6 +248,11 @@ func (m *mover) sortOut(r *records.Merged) (old, current []records.Write) {
 	if r.Visible() && !h.Has(codec.KeyPath) && !h.Has(codec.KeyState) {
 		current = append(current, records.Write{Cell: codec.Cell{Key: codec.KeyPath, Value: r.Path(), Prior: 1}, Of: h[0].Of})
 	}
+	if r.Hollow() && !slices.ContainsFunc(current, func(w records.Write) bool { return w.IsReserve() && !w.Unset() }) {
+		date := codec.CreatedCell(m.from.ShownAge(r)) // The reserves that kept it in sight were all of discarded values.
+		date.Flags = codec.WriteRedate
+		current = append(current, records.Write{Cell: date, Of: h[0].Of})
+	}
 	if r.Remnant() && !h.Has(codec.KeyState) {
 		current = append(current, records.Write{Cell: codec.StateCell(codec.StateTrashed), Of: h[0].Of})
 	}

@@ -264,6 +264,11 @@ func (u *reverting) before(bad records.Heads) (earlier records.Heads, whole bool
 	seen := map[*records.Change]bool{}
 	for todo := slices.Clone(bad); len(todo) > 0; todo = todo[1:] {
 		w := todo[0]
+		for _, accepted := range u.s.OutdatedBy(u.r, w) {
+			if !seen[accepted.Of] && !u.undoes(accepted) && len(bad) == len(u.heads.Of(w.Key)) {
+				seen[accepted.Of], earlier = true, append(earlier, accepted)
+			}
+		}
 		if w.Prior == 0 {
 			continue // Its author saw no value, whatever else it has settled.
 		}
