@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -35,16 +36,17 @@ func (w *world) bankPassword(d *device) string {
 	return r.Fields["password"]
 }
 
-// restoreValue makes an earlier value current again.
-func (w *world) restoreValue(d *device, path, value string) {
+// restoreNewest makes current the value that a record's history lists first for each field and attachment.
+func (w *world) restoreNewest(d *device, path string) {
 	w.Helper()
 	history, err := d.History(path)
 	w.ok(err)
-	i := slices.IndexFunc(history, func(v keystead.Value) bool { return v.Value == value })
-	if i < 0 {
-		w.Fatalf("%q is not in the history of %s", value, path)
+	ids := map[string]string{}
+	for _, v := range slices.Backward(history) {
+		ids[v.Field] = v.ID
 	}
-	_, err = d.Choose(history[i].ID)
+	delete(ids, "@state")
+	_, err = d.Choose(slices.Collect(maps.Values(ids))...)
 	w.ok(err)
 }
 
@@ -63,7 +65,7 @@ func testARestoreThatCrossesAnEmptiedTrashKeepsOldAttachments(t *testing.T) {
 		if w.ok(err); emptied {
 			w.purge(phone, "bank")
 			w.sendBundle(phone, laptop)
-			w.restoreValue(laptop, "bank", "new password")
+			w.restoreNewest(laptop, "bank")
 		}
 		w.expect(laptop, "bank", "new password")
 		history, err := laptop.History("bank")

@@ -280,7 +280,7 @@ func testARestoreOfRelease050KeepsOldPasswordsFromACrossingPurge(t *testing.T) {
 		t.Errorf("the laptop does not wait for its unlock: %+v", s.Erasing)
 	}
 	f.meet(laptop, nas)
-	f.restoreValue(nas, "bank", "bank-2")
+	f.restoreNewest(nas, "bank")
 	f.meet(laptop, nas)
 	for _, d := range []*device{laptop, nas} {
 		f.expect(d, "bank", "bank-2")

@@ -1,6 +1,7 @@
 package keystead_test
 
 import (
+	"slices"
 	"testing"
 
 	"keystead.example/keystead"
@@ -17,21 +18,20 @@ func testAPurgedPasswordOfARemovedAuthorCanReturn(t *testing.T) {
 	w.set(remover, "bank", "first")
 	w.converge(all...)
 	before := w.snapshot(remover)
+	remover.Connect()
 	w.set(author, "bank", "good")
 	w.set(author, "bank", "evil")
 	w.converge(all...)
+	w.syncAndPurgeHistory(purger, "bank", remover)
 	w.ok(author.Close())
-	r, err := purger.Get("bank")
-	w.ok(err)
-	_, err = purger.PurgeHistory(r.Version)
-	w.ok(err)
 	purger.Disconnect()
 	w.restore(remover, before) // The purge has waited for it, so only an old disk can hold those saves.
+	w.reopen(remover)
 	w.ok(remover.RemoveDevice("d1"))
 	purger.Connect()
 	remover.Connect()
 	w.converge(remover, purger)
-	_, err = purger.Unpurge(keystead.Unpurging{PaperKey: w.paper})
+	_, err := purger.Unpurge(keystead.Unpurging{PaperKey: w.paper})
 	w.ok(err)
 	w.ok(w.findable(purger, "bank (2)", "good"))
 	w.expect(purger, "bank (2)", "first")
@@ -45,12 +45,6 @@ func testAPurgeOfTheHistoryWaitsForOtherDevicesSaves(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(3)
 	away, author, purger := all[0], all[1], all[2]
-	purge := func(path string) error {
-		r, err := purger.Get(path)
-		w.ok(err)
-		_, err = purger.PurgeHistory(r.Version)
-		return err
-	}
 	w.set(away, "bank", "first")
 	w.set(away, "mail", "first")
 	w.converge(all...)
@@ -58,9 +52,25 @@ func testAPurgeOfTheHistoryWaitsForOtherDevicesSaves(t *testing.T) {
 	w.set(author, "bank", "second")
 	w.set(purger, "mail", "second")
 	w.eventuallyShows(purger, "bank", "second")
-	w.is(purge("bank"), keystead.ErrUnconfirmed)
-	w.ok(purge("mail"))
+	w.is(w.tryToPurgeHistory(purger, "bank"), keystead.ErrUnconfirmed)
+	w.ok(w.tryToPurgeHistory(purger, "mail"))
 	away.Connect()
-	w.converge(all...)
-	w.ok(purge("bank"))
+	w.syncAndPurgeHistory(purger, "bank", away)
+}
+
+func (w *world) tryToPurgeHistory(d *device, path string) error {
+	w.Helper()
+	r, err := d.Get(path)
+	w.ok(err)
+	_, err = d.PurgeHistory(r.Version)
+	return err
+}
+
+// syncAndPurgeHistory first does what a refusal would say.
+func (w *world) syncAndPurgeHistory(d *device, path string, others ...*device) {
+	w.Helper()
+	for _, each := range slices.Concat([]*device{d}, others, []*device{d}) {
+		w.ok(each.Sync(w.context(each)))
+	}
+	w.ok(w.tryToPurgeHistory(d, path))
 }

@@ -19,7 +19,7 @@ import (
 
 func (a *app) heldCmd() *cobra.Command {
 	var reveal bool
-	cmd := a.command("held", "List values that wait for your word: of removed devices, or of a restore that crossed a purge", 0, 0, func([]string) error {
+	cmd := a.command("held", "List values that wait for your word, above all those of removed devices", 0, 0, func([]string) error {
 		values, err := ask(a, ops.Held)
 		if err != nil {
 			return err
