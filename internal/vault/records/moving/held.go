@@ -55,10 +55,10 @@ func absentChunks(s *records.State) map[format.Hash]bool {
 // bringing is the work of Bring on one record.
 type bringing struct {
 	*mover
-	absent          map[format.Hash]bool // in the new vault
-	objections      objections
+	absent        map[format.Hash]bool // in the new vault
+	objections    objections
 	wanted, alone map[records.Slot]bool
-	made            map[records.Slot][]codec.ChangeID // the answers of inPlaceOf
+	made          map[records.Slot][]codec.ChangeID // the answers of inPlaceOf
 	// byTime has the new vault's changes to each twin.
 	byTime map[uint64]map[int64][]*records.Change
 	clock  uint64 // of the record's newest change
@@ -430,4 +430,3 @@ func (b *bringing) hold(w records.Write, replaces []codec.ChangeID) codec.Change
 	e.Emit(h, []edit.Staged{{Cell: c, Replaces: replaces[:min(len(replaces), codec.MaxParents)], Fresh: fresh}}, made)
 	return made[c.Key]
 }
-

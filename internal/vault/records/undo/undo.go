@@ -338,4 +338,3 @@ func (u *reverting) write(e *edit.Editor) {
 	}
 	e.Change(u.r, writes, nil)
 }
-
