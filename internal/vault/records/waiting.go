@@ -97,8 +97,8 @@ func (s *State) inRecord(r *Merged) string { return fmt.Sprintf(" in %q", s.Show
 func (s *State) changesAbout(r *Merged) (changes []*Change) {
 	for twin := range s.Members(r) {
 		for c := range twin.All() {
-			if c.IsPurge() || c.dead&c.erased == c.Header().All() {
-				continue // A checkpoint forgets these, and must change no answer.
+			if c.forgettable() {
+				continue
 			}
 			changes = append(changes, c)
 			for id := range c.Header().ParentIDs() { // A checkpoint keeps only the stubs of a purge that the record has outlived.
@@ -109,8 +109,15 @@ func (s *State) changesAbout(r *Merged) (changes []*Change) {
 	return changes
 }
 
-// AwaitAll is AwaitRecord for the whole vault.
-func (s *State) AwaitAll() error { return s.await(slices.Collect(maps.Values(s.changes)), "", noSaves) }
+// forgettable reports whether a checkpoint would drop a change. No wait rests on one, since a checkpoint must change no answer.
+func (c *Change) forgettable() bool {
+	return c.IsPurge() || c.dead&c.erased == c.Header().All() || c.void && c.spent
+}
+
+// AwaitAll waits for the decisions in the whole vault.
+func (s *State) AwaitAll() error {
+	return s.await(slices.DeleteFunc(slices.Collect(maps.Values(s.changes)), (*Change).forgettable), "", noSaves)
+}
 
 func noSaves(Origin) bool { return false }
 
