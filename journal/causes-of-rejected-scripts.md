@@ -40,7 +40,7 @@ At one failure in 15,000, a sweep of minutes cannot tell two versions apart. So 
 | [A purge skips the copies that another has voided](../lab/trials/a-purge-skips-void-copies.patch) | 0 | 537 | Lost: 30 `lost` became 28 `displaced` |
 | A to D, and [no held acceptance is brought if its value is there](../lab/trials/a-follower-brings-no-held-acceptance.patch), nor a kept copy | 6 | 371 | Lost: `unheld` rose from 24 to 81 |
 | A to D, and [only no such kept copy](../lab/trials/a-follower-brings-no-held-kept-copy.patch) | 6 | 360 | Lost: a move then changes what `held` lists |
-| E: [`purge --history` waits for other devices' saves](../lab/trials/a-purge-of-the-history-waits-for-others-saves.patch) | 5 | 383; with A to D, 279 | Not built |
+| E: `purge --history` waits for other devices' saves | 5 | 383; with A to D, 279 | [Built later](reserves-only-join-the-history.md) |
 | F: [it waits for all saves](../lab/trials/a-purge-of-the-history-waits-for-all-saves.patch) | 6 | 350 | Not built |
 
 E and F flatter themselves here: most of their samples give up when refused, and so test nothing further. Neither ends a loss. With a device away, E would refuse the command on any record that another device had edited since, and F on any that was edited at all. Only the model was run with them.
@@ -60,10 +60,7 @@ Fresh sweeps, on the merge alone, with one script in eight of the longer kind:
 A refusal changes what the rest of a script does, so one seed failed only with A to D. Every script that was shrunk from their failures fails on the earlier code too, but for the two of the model's mistake, and the needless wait.
 There a purge waits for a "discard" that nobody gave, probably the mark with which a save settles an unlisted removal. No sweep found a value of the kinds `lost` or `unheld`, before or after.
 
-## What I recommend next
+## What came next
 
-1. **Take reserves out of `held`.** They are in 17 of the 34 open samples, and in most new ones that revive a value. Let a stranded reserve only join the history, from where the owner restores it by a plain save. Then nothing needs to know two acceptances as one, and the flag `WriteRevives` is only read. The model's `revives` goes too. It was not tried: it changes what stored vaults list, and what a crossed restore promises.
-2. **Then E**, if its price is acceptable, for the group `history`. A held kept copy should be unlisted in `undecided` whenever the record has its value. A move could then leave it out and change no listing.
-3. Have a second reader judge the three samples in which I blame the model.
-
-All samples are in `lab/edits/testdata/open.txt`, by group.
+[Reserves were taken out of the present values, and E was built](reserves-only-join-the-history.md). That entry also has a second reading of the three samples in which I blame the model.
+The samples that still fail are in `lab/edits/testdata/open.txt`, and the others in `mended.txt`.

@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** A restore writes only the state. The purge kills every value, and a state alone is no record.
 
-**Fix.** A restore carries a reserve of each value, under a key that no release shows. If a purge leaves the field with no write, the record is listed and the reserve is offered as a held value.
+**Fix.** A restore carries a reserve of each value, under a key that no release shows. If a purge leaves the field with no write, the record is listed and the reserve is offered as a held value. Now it [only joins the history](../reserves-only-join-the-history.md).
 [The decision](../restores-and-purges.md) says why. The purge itself is as it was.
 
 **Wrong at first.** The record that held only reserves took its path from a newer, real record, and went into exports as an empty entry. The property test found it.

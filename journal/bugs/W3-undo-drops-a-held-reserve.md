@@ -13,7 +13,9 @@ And `set a~ID`, on a record with only reserves beside a live `a`, made `get a` g
 
 **Not chosen.** Leaving the value current after the undo: a reserve may be a thief's.
 
-**Tests.** `TestUndoHoldsAReserveAgain`, `TestEditingARecordOfReservesLeavesItsPathToTheLiveOne`.
+**Since then** [a reserve only joins the history](../reserves-only-join-the-history.md), so an undo has none to write again.
+
+**Tests.** `TestValuesThatOutlivedAPurgeOutliveOtherCommands`, `TestEditingARecordOfReservesLeavesItsPathToTheLiveOne`.
 
 **Changed tests.** Seeds 2160 and 3769 of the model were its own fault. A record whose path was purged goes by that of a held move. The model accepted the move, undid that, and wanted the held path again,
 though undo never writes a held value and gives the last path that applied. Where edits have settled such a move, it now checks only that the values come back, as it does for twins.

@@ -11,3 +11,5 @@ State: fixed
 **Fix.** It writes an acceptance that names the reserve.
 
 **Tests.** `TestCarriedWrites` in `lab/edits`.
+
+**Since then** [a reserve only joins the history](../reserves-only-join-the-history.md), and no such acceptance is written.
