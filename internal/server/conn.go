@@ -48,6 +48,8 @@ type conn struct {
 	reads     int    // by crypto/tls, since the last call of receive
 	tlsBuffer int
 
+	askedEdition bool
+
 	failed bool // a request was refused, so a later answer would pass for that one's. The serving goroutine's own
 
 	// For timeouts, so that the paths that carry data read no clock.

@@ -109,7 +109,7 @@ func (c *conn) expects(t wire.Type) bool {
 	if c.channel == nil {
 		return t == wire.TypeHello
 	}
-	return t == wire.TypePacket || t == wire.TypePing || t.IsRequest()
+	return t == wire.TypePacket || t == wire.TypePing || t.IsRequest() || t == wire.TypeAskEdition && !c.askedEdition
 }
 
 // extend adds data to the unused input, in a buffer at most twice that size.
@@ -160,6 +160,8 @@ func (c *conn) handle(h wire.Header, frame []byte, b *batch) error {
 		c.hello(m, b)
 	case *wire.Packet:
 		c.forward(*m, b)
+	case *wire.AskEdition:
+		c.handOn(m, b)
 	case *wire.Ping:
 		c.enqueue(c.outbound(&wire.Pong{}))
 		b.touch(c)

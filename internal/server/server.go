@@ -34,6 +34,8 @@ type Config struct {
 	Metrics prometheus.Registerer
 	// Web has a web site's certificate. With it, the TCP port also takes wss://.
 	Web *tls.Config
+	// Edition, if set, answers a request for the server list. It must not block.
+	Edition func(outline []byte) []byte
 	// Intercept is called for each connection as it joins, and may return nil.
 	Intercept func(Client) Interceptor
 }
@@ -48,6 +50,7 @@ type Server struct {
 	limits    Limits
 	month     *monthly.Meter
 	intercept func(Client) Interceptor
+	edition   func(outline []byte) []byte
 	started   time.Time
 	log       *slog.Logger
 
@@ -83,6 +86,7 @@ func New(config Config) (*Server, error) {
 		hub:      hub{channels: map[wire.Name]*channel{}},
 		traffic:  share.New(share.Config{Rate: limits.ByteRate, AddressRate: limits.AddrByteRate, Burst: byteBurst, Seed: rand.Uint64()}),
 		month:    config.Month,
+		edition:  config.Edition,
 		indebted: make(chan struct{}, 1),
 		checkIns: newTurns(maxCheckIns),
 		fetches:  newTurns(maxFetches),

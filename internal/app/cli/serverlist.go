@@ -118,16 +118,12 @@ func (a *app) previewServers(servers []byte) (keystead.ServerChange, error) {
 // fetchServers trusts the web site this once, as a download would, unless the address ends in the
 // publisher's key. A false list can watch and withhold, but cannot read or change the vault.
 func (a *app) fetchServers(address string) ([]byte, error) {
-	u, err := url.Parse(address)
-	if err != nil || u.Scheme != "https" && (u.Scheme != "http" || u.Fragment == "") || u.Hostname() == "" || u.User != nil {
-		return nil, exit.WithHint(exit.Usagef("a server list's address must be https://, with no password; http:// needs the publisher's key after a #"), "download the list yourself, and give the file")
+	location, key, err := serverlist.ParseAddress(address)
+	if err != nil {
+		return nil, exit.WithHint(exit.Usagef("%w", err), "download the list yourself, and give the file")
 	}
-	var pinned serverlist.List
-	if strings.Contains(address, "#") {
-		if pinned.Publisher, err = serverlist.ParseKey(u.Fragment); err != nil {
-			return nil, exit.Usagef("the publisher's key after # %w", err)
-		}
-	}
+	u, _ := url.Parse(location)
+	pinned := serverlist.List{Publisher: key}
 	ctx, cancel := context.WithTimeout(a.ctx, listTimeout)
 	defer cancel()
 	list, _, err := publisher.Fetch(ctx, transport.Dialer{}.HTTPS(), address, "")

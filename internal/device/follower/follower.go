@@ -1,22 +1,21 @@
-// Package follower fetches new editions of the vault's server list from its publisher.
+// Package follower fetches new editions of the vault's server list from its servers and its publisher.
 package follower
 
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"time"
 
-	"keystead.example/keystead/internal/host/publisher"
 	"keystead.example/keystead/internal/host/transport"
-	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/vault/servers/editions"
+	"keystead.example/keystead/internal/sync/routes"
 )
 
-// editionTimeout allows for the largest list on a slow link.
-const editionTimeout = time.Minute
+// A device that is stranded asks at once if its owner waits. Otherwise it waits for strandedFor to twice that, since
+// a short outage must not send every device to the publisher, and then ever longer, up to longestPause.
+const strandedFor, longestPause = 15 * time.Second, 15 * time.Minute
 
 // Device is what a Follower needs of the driver.
 type Device interface {
@@ -33,6 +32,12 @@ type Follower struct {
 
 	stopFetch context.CancelFunc // nil unless a fetch is under way
 	fault     error
+	passing   bool // that fault is of a fetch which was not due, so it ends with the reason for that
+
+	// While the device is stranded, askAt is when it next asks, and pause how long it then waits.
+	askAt    time.Time
+	pause    time.Duration
+	askedFor time.Duration // the inquiry for which it last did
 }
 
 // New opens no connection. The settings for TLS may be nil.
@@ -53,48 +58,54 @@ func (f *Follower) Stop() {
 	}
 }
 
-// Follow starts a fetch, if one is due.
+// Follow starts a fetch, if one is due, or the device is stranded, or a peer is on a later edition.
 func (f *Follower) Follow(c *core.Core) {
-	if f.Fetching() {
+	lists := c.Replica.Editions
+	if f.Fetching() || lists.Serial() == 0 {
 		return
 	}
-	fetch, due := c.Replica.Editions.Due(c.Scheduler.Idle() && !c.Replica.Contact.InTouch())
-	if !due {
+	urgent := f.strandedAndDue(c) || lists.Trails()
+	fetch, due := lists.Due(c.Scheduler.Idle() && !c.Replica.Contact.InTouch())
+	if !due && urgent {
+		fetch, urgent = lists.Fetch()
+	}
+	if !due && !urgent {
 		return
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), editionTimeout)
+	ctx, cancel := context.WithCancel(context.Background())
 	f.stopFetch = cancel
+	servers := routes.EditionSources(c.Replica)
 	go func() {
 		defer cancel()
-		list, validator, err := f.fetchEdition(ctx, fetch)
+		validator, err := f.fetch(ctx, fetch, servers)
 		_ = f.device.Do(func(c *core.Core) error {
-			if list != nil {
-				err = c.Replica.TakeEdition(list)
-			}
-			// A cache may still hold an edition that a peer has brought the successor of.
-			if errors.Is(err, serverlist.ErrOlder) {
-				err = nil
-			}
-			if f.stopFetch, f.fault = nil, err; err != nil {
+			if f.stopFetch, f.fault, f.passing = nil, err, !due; err != nil {
 				f.logger.Warn("cannot get the latest server list", "error", err)
 			}
-			c.Replica.Editions.Fetched(fetch.Began, err == nil, validator)
+			if due || err == nil {
+				c.Replica.Editions.Fetched(fetch.Began, err == nil, validator)
+			}
+			c.Replica.AskPeersFor(fetch.Stated)
 			return nil
 		})
 	}()
 }
 
-func (f *Follower) fetchEdition(ctx context.Context, fetch editions.Fetch) (list *serverlist.List, validator string, err error) {
-	via := f.dialer.HTTPS()
-	defer via.CloseIdleConnections() // and any whose handshake has outlived its request
-	via.TLSClientConfig = f.tls
-	for i, url := range fetch.URLs {
-		// An address that never answers must leave the next one its time.
-		share, cancel := context.WithTimeout(ctx, editionTimeout/time.Duration(len(fetch.URLs)-i))
-		list, validator, err = publisher.Fetch(share, via, url, fetch.Validator)
-		if cancel(); err == nil {
-			break
+func (f *Follower) strandedAndDue(c *core.Core) bool {
+	if !c.Scheduler.Stranded() {
+		if f.askAt = (time.Time{}); f.passing {
+			f.fault = nil
 		}
+		return false
 	}
-	return list, validator, err
+	now, inquiry := time.Now(), c.Scheduler.InquiredAt()
+	if f.askAt.IsZero() {
+		f.askAt, f.pause = now.Add(strandedFor+rand.N(strandedFor)), 2*strandedFor
+	}
+	if now.Before(f.askAt) && (inquiry == 0 || inquiry == f.askedFor) {
+		return false
+	}
+	f.pause = min(2*f.pause, longestPause)
+	f.askAt, f.askedFor = now.Add(f.pause), inquiry
+	return true
 }

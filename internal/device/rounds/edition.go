@@ -34,7 +34,7 @@ func awaitEdition(ctx context.Context, d *driver.Driver, r round) (moved bool) {
 	}
 	err := d.Await(ctx, func(c *core.Core) bool {
 		moved = c == r.core && c.Replica.Editions.Serial() != 0 && c.Replica.Editions.Servers() != r.servers
-		return !d.Follower().Fetching()
+		return moved || !d.Follower().Fetching()
 	})
 	if errors.Is(err, context.DeadlineExceeded) {
 		_ = d.Do(func(c *core.Core) error {

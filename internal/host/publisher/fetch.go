@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"time"
 
 	"keystead.example/keystead/internal/proto/serverlist"
 )
@@ -45,7 +46,22 @@ func Fetch(ctx context.Context, via http.RoundTripper, url, validator string) (*
 	if validator = response.Header.Get("ETag"); len(validator) > maxValidator {
 		validator = ""
 	}
-	list, err := serverlist.Parse(data)
+	list, err := serverlist.ParseEdition(data)
+	return list, validator, err
+}
+
+// FetchAny is Fetch from the first of some addresses that answers, within some time for all.
+func FetchAny(ctx context.Context, via http.RoundTripper, urls []string, held string, within time.Duration) (list *serverlist.List, validator string, err error) {
+	for i, url := range urls {
+		// An address that never answers must leave the next one its time.
+		share, cancel := context.WithTimeout(ctx, within/time.Duration(len(urls)-i))
+		began := time.Now()
+		list, validator, err = Fetch(share, via, url, held)
+		if cancel(); err == nil {
+			break
+		}
+		within -= time.Since(began)
+	}
 	return list, validator, err
 }
 

@@ -76,14 +76,15 @@ func parseCurrent(text source) (*List, error) {
 	if len(l.Relays)+len(l.Mailboxes) > MaxServers {
 		return nil, fmt.Errorf("more than %d servers", MaxServers)
 	}
-	if l.URL != "" && !validURL(l.URL, !l.hasToken()) {
+	if l.URL != "" && !validURL(l.URL, !l.HasToken()) {
 		o.fail(fmt.Errorf("%w; http:// will do if no server has a token", errURL), "url")
 	}
 	l.Unknown = o.unknown()
 	return l, o.err
 }
 
-func (l *List) hasToken() bool {
+// HasToken reports whether any server is private.
+func (l *List) HasToken() bool {
 	return slices.ContainsFunc(slices.Concat(l.Relays, l.Mailboxes), func(s wire.Server) bool { return s.Token != "" })
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"keystead.example/keystead/internal/proto/wire"
@@ -123,4 +124,18 @@ func parseRefresh(text string) (time.Duration, error) {
 		return 0, errors.New(`refresh must be a time from "1m" to "168h"`)
 	}
 	return refresh, nil
+}
+
+// ParseAddress reads a list's address, which may end in # and the publisher's key. Only then may it be http://.
+func ParseAddress(address string) (location string, publisher wire.Key, err error) {
+	location, key, pinned := strings.Cut(address, "#")
+	if pinned {
+		if publisher, err = ParseKey(key); err != nil {
+			return "", publisher, fmt.Errorf("the publisher's key after # %w", err)
+		}
+	}
+	if u, err := url.Parse(location); err != nil || u.Scheme != "https" && (u.Scheme != "http" || !pinned) || u.Hostname() == "" || u.User != nil {
+		return "", publisher, errors.New("a server list's address must be https://, with no password; http:// needs the publisher's key after a #")
+	}
+	return location, publisher, nil
 }

@@ -68,6 +68,18 @@ func SerialAt(t time.Time) uint64 { return uint64(max(t.UnixMilli(), 0)) }
 
 // Parse reads a list and, if it names a publisher, verifies the signature.
 func Parse(data []byte) (*List, error) {
+	l, err := ParseEdition(data)
+	if err != nil {
+		return nil, err
+	}
+	if err := l.usable(); err != nil {
+		return nil, fmt.Errorf("server list: %w", err)
+	}
+	return l, nil
+}
+
+// ParseEdition is Parse for a list that is only handed on, or has yet to pass MayFollow. It may require anything, and its vouches are not checked.
+func ParseEdition(data []byte) (*List, error) {
 	l, err := parseSigned(data, MaxEarlierSize)
 	if err != nil {
 		return nil, err
@@ -78,9 +90,6 @@ func Parse(data []byte) (*List, error) {
 	}
 	if len(data) > maxPacked/4 && l.needsVersion3() && len(l.Pack()) > maxPacked {
 		return nil, fmt.Errorf("server list: larger than %d KiB when compressed", maxPacked>>10)
-	}
-	if err := l.usable(); err != nil {
-		return nil, fmt.Errorf("server list: %w", err)
 	}
 	return l, nil
 }

@@ -10,6 +10,8 @@ import (
 const (
 	// Gateway is a relay that passes datagrams and connections on to other servers.
 	Gateway = "gateway"
+	// Editions is a server that hands on the latest edition of the list.
+	Editions = "editions"
 )
 
 // MaxWeight is the largest weight of a server.
@@ -75,6 +77,13 @@ func (l *List) SetTraits(role wire.Role, key wire.Key, t Traits) {
 // Can reports whether the list says that a server has a capability.
 func (l *List) Can(role wire.Role, key wire.Key, capability string) bool {
 	return slices.Contains(l.Traits(role, key).Can, capability)
+}
+
+// AnyCan reports whether any server has a capability.
+func (l *List) AnyCan(capability string) bool {
+	return slices.ContainsFunc(roles[:], func(role wire.Role) bool {
+		return slices.ContainsFunc(l.Servers(role), func(s wire.Server) bool { return l.Can(role, s.Key, capability) })
+	})
 }
 
 // Vouched reports whether more than the keeper's word stands behind a server. Any other is a stranger.

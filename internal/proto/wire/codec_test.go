@@ -51,6 +51,8 @@ func examples() map[string]Message {
 		"uploaded":      &Uploaded{Extent{part, 8196}, 0},
 		"uploaded-full": &Uploaded{Extent{part, 8192}, LimitQuota},
 		"fetch-range":   &FetchRange{slotID, part, 8192, 16384},
+		"ask-edition":   &AskEdition{[]byte{1, 2, 3, 4, 5, 6}},
+		"edition":       &Edition{[]byte{0, 0, 1, 0}},
 		"range":         &Range{slotID, part, 8192, 8196, []byte("data")},
 	}
 }

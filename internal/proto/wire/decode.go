@@ -83,6 +83,10 @@ func (d *decoder) message(t Type) Message {
 		return &Uploaded{d.extent(), d.limit()}
 	case TypeFetchRange:
 		return &FetchRange{d.id(), d.id(), d.offset(), uint32(d.uint(MaxData))}
+	case TypeAskEdition:
+		return &AskEdition{d.bytes(MaxOutline)}
+	case TypeEdition:
+		return &Edition{d.bytes(MaxData)}
 	case TypeChanged:
 		return &Changed{d.position()}
 	case TypeRange:

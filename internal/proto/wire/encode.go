@@ -113,6 +113,12 @@ func (e *encoder) body(m Message) Type {
 	case *Changed:
 		e.position(m.Position)
 		return TypeChanged
+	case *AskEdition:
+		e.bytes(m.Outline)
+		return TypeAskEdition
+	case *Edition:
+		e.bytes(m.Data)
+		return TypeEdition
 	}
 	panic("wire: not a message")
 }

@@ -26,6 +26,8 @@ const (
 	TypeUploaded
 	TypeFetchRange
 	TypeRange
+	TypeAskEdition
+	TypeEdition
 )
 
 // IsRequest reports whether frames of this type ask a mailbox for an answer.
@@ -63,6 +65,8 @@ var maxBody = [...]int{
 	TypeFetchRange: 32,
 	TypeRange:      MaxData + 32,
 	TypeChanged:    18,
+	TypeAskEdition: MaxOutline + 8,
+	TypeEdition:    MaxData + 8,
 }
 
 // Header is the start of a frame.

@@ -28,6 +28,8 @@ const (
 	MaxSlots = 64
 	// MaxParts bounds the parts of one slot.
 	MaxParts = 256
+	// MaxOutline bounds the outline in an AskEdition.
+	MaxOutline = 16 << 10
 	// Retention is how long a mailbox keeps a slot's head and each part.
 	Retention = 7 * 24 * time.Hour
 )
@@ -176,6 +178,15 @@ type Backlog struct {
 // for that. It is unsigned, and so only a reason to read the box.
 type Changed struct{ Position }
 
+// AskEdition asks any server, once on a connection, for the latest edition of the list that it is on.
+// Outline stands for the edition that the client has; see package serverlist.
+type AskEdition struct{ Outline []byte }
+
+// Edition answers AskEdition. Data is empty if the server has none to hand on.
+type Edition struct{ Data []byte }
+
+func (*AskEdition) message() {}
+func (*Edition) message()    {}
 func (*Hello) message()      {}
 func (*Welcome) message()    {}
 func (*Refusal) message()    {}

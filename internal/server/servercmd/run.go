@@ -47,6 +47,8 @@ type Options struct {
 	Listen    string
 	Advertise string // the addresses for the server list, with spaces between, if not Listen
 	Operator  string
+	// Follow is the address of the list that the server is on, as URL#KEY, if it is to hand on editions.
+	Follow string
 	// TCPOnly opens no UDP port, and so gives out no tickets. That spares each device its tries, and their 0.3 s
 	// or more, where a firewall drops UDP. It is off because each device then needs a connection, at some forty
 	// times the memory of a lease. Turn it on behind such a firewall. See journal/datagrams.md.
@@ -71,6 +73,7 @@ type Options struct {
 	Key         ed25519.PrivateKey   // instead of the one in Dir
 	Serving     func(*server.Server) // called before Ready
 	Now         func() time.Time
+	Web         http.RoundTripper // for Follow
 	WrapHandler func(server.Handler, ed25519.PrivateKey) server.Handler
 	Intercept   func(server.Client) server.Interceptor
 	OpenPorts   func(addr string, tcpOnly bool) (net.Listener, udpport.Port, error) // for Listen, in place of the system's
@@ -112,6 +115,14 @@ func Run(ctx context.Context, o Options) (err error) {
 	registry := newRegistry()
 	metrics := o.pair.registerer(o.Role, registry)
 	config := server.Config{Key: key, Access: o.access.inForce, Limits: o.Limits, Month: o.month, Logger: o.Logger, Metrics: metrics, Intercept: o.Intercept}
+	if o.Follow != "" {
+		list, stop, err := o.followList(ctx)
+		if err != nil {
+			return err
+		}
+		defer stop()
+		config.Edition = list.Answer
+	}
 	var serving atomic.Pointer[server.Server]
 	health := func() error { return nil }
 	if o.Role == wire.Mailbox {

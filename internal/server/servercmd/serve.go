@@ -14,7 +14,6 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server"
 	"keystead.example/keystead/internal/server/mailbox"
@@ -44,7 +43,7 @@ func ServeCommand(role wire.Role, adjust func(*Options) error) *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		ctx, stop := flags.begin(cmd)
 		defer stop()
-		o.Ready = func(s wire.Server) { fmt.Fprintln(cmd.OutOrStdout(), serverlist.Entry(s)) }
+		o.Ready = func(s wire.Server) { fmt.Fprintln(cmd.OutOrStdout(), o.listing(s).Line()) }
 		if adjust != nil {
 			if err := adjust(o); err != nil {
 				return err
@@ -90,6 +89,9 @@ func (o *serveFlags) addShared(f *pflag.FlagSet) {
 	f.StringSliceVar(&o.proxies, "trusted-proxy", nil, "`address` or CIDR whose X-Forwarded-For is believed")
 	f.StringVar(&o.MetricsListen, "metrics-listen", o.MetricsListen, "`address` for /metrics and /healthz, noted in DIR/"+MetricsFile+"; empty for none")
 	f.StringVar(&o.Operator, "operator", "", "`name` of whoever runs it; a vault spreads over operators")
+	// --follow lets devices get the list, as a difference, while its publisher is down. It is off because a server cannot know
+	// which list it is on. Set it on any list that vaults follow. See journal/the-server-list.md.
+	f.StringVar(&o.Follow, "follow", "", "hand on the editions of the list at this `URL#KEY`")
 	// Tokens keep strangers from filling or crowding the server; their cost was not measured. They are off because
 	// a public server must admit anyone. Use them for a private one.
 	// Nearest entry: journal/bugs/S5-one-address-denies-service.md.

@@ -20,6 +20,14 @@ func (r *Replica) TakeEdition(list *serverlist.List) error {
 	return nil
 }
 
+// AskPeersFor follows a fetch. Peers are asked for those of some editions that it has not brought.
+func (r *Replica) AskPeersFor(ids []format.Hash) {
+	if ids != nil {
+		r.editions.Asked(ids)
+		r.stock.WantEditions()
+	}
+}
+
 // takePackedEdition takes an edition that has come in place of a chunk, and reports whether it was one that is wanted.
 func (r *Replica) takePackedEdition(m *Mail, data []byte) bool {
 	wanted := r.stock.AwaitedEditions()

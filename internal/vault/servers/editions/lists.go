@@ -64,7 +64,8 @@ type Series struct {
 	// Slow says that a fetch has outlasted the short wait that a round gives it.
 	Slow bool `cbor:"6,keyasint,omitempty"`
 
-	refused []format.Hash // IDs of peers' editions that did not follow
+	// IDs of peers' editions that did not follow, and of those for which the servers have been asked.
+	refused, asked []format.Hash
 }
 
 type Edition struct {
@@ -222,8 +223,7 @@ func EditionIDs(list *serverlist.List) []format.Hash {
 	return []format.Hash{EditionID(list.Edition(), 0), EditionID(list.Edition(), handoversOf(list))}
 }
 
-// laterEditionOf returns the ID of a peer's edition, if this device should ask for it. One with a lower serial may be a new
-// key's, though the peer does not say so. But mostly it is one that this device skipped, so a peer that stays away is not asked for ever.
+// laterEditionOf returns the ID of a peer's edition, if this device should ask for it. A new key may start at a lower serial.
 func (el *Lists) laterEditionOf(p *peers.Peer) (format.Hash, bool) {
 	own, theirs := el.Serial(), p.Stated.Edition
 	if own == 0 || theirs == 0 || p.Stated.Roster != el.trust.Roster().Digest {
@@ -232,13 +232,16 @@ func (el *Lists) laterEditionOf(p *peers.Peer) (format.Hash, bool) {
 	id := EditionID(theirs, 0)
 	if p.Handovers > el.Handovers() {
 		id = EditionID(theirs, p.Handovers)
-	} else if el.current.index(p) >= 0 || theirs < own && el.local.Since(p.Arrived) > peers.StaleAfter {
+	} else if theirs <= own || el.current.index(p) >= 0 {
 		return format.Hash{}, false
 	}
 	return id, !slices.Contains(el.current.refused, id)
 }
 
-func (el *Lists) Wanted() (ids []format.Hash) {
+// Wanted returns the editions to ask of peers.
+func (el *Lists) Wanted() []format.Hash { return slices.DeleteFunc(el.stated(), el.leftToServers) }
+
+func (el *Lists) stated() (ids []format.Hash) {
 	for _, p := range el.peers.All() {
 		if id, ok := el.laterEditionOf(p); ok && !slices.Contains(ids, id) {
 			ids = append(ids, id)
@@ -255,69 +258,11 @@ func (el *Lists) Packed(id format.Hash) []byte {
 	return el.current.Kept[len(el.current.Kept)-1].Packed
 }
 
-// Fetch is a request to make of the publisher.
-type Fetch struct {
-	// URLs are tried in turn: the latest edition's, and the one that the owner pinned.
-	URLs      []string
-	Validator string
-	// Began is the time of day. The answer may be that old, if the device sleeps before it takes it.
-	Began int64
-}
-
-// Due reports whether this device should ask the publisher now. Of the devices that have lately been
-// heard, the one with the lowest ID does. A device that is cut off, and reaches nobody, asks for itself.
-func (el *Lists) Due(cutOff bool) (Fetch, bool) {
-	if el.Serial() == 0 || !el.trust.Self().Paired() {
-		return Fetch{}, false
-	}
-	every, next := el.Servers().RefreshEvery(), el.current.NextFetch
-	// A time too far ahead was set by a clock that was wrong.
-	if el.local.Wall < next && next-el.local.Wall <= every.Milliseconds() {
-		return Fetch{}, false
-	}
-	leftToPeer := el.peers.Any(func(p *peers.Peer) bool {
-		lags := p.Stated.Edition < el.Serial() || el.current.index(p) >= 0 && el.current.index(p) < len(el.current.Kept)-1
-		return p.ID.Compare(el.local.ID) < 0 && el.local.Since(p.Arrived) < every && !lags
-	})
-	if leftToPeer && !cutOff && el.local.Since(next) < anyoneAfter*every {
-		return Fetch{}, false
-	}
-	_, pinned := el.trust.PinnedLists(1)
-	urls := slices.DeleteFunc(slices.Compact([]string{el.Servers().URL, pinned[0].URL}), func(url string) bool { return url == "" })
-	return Fetch{URLs: urls, Validator: el.current.Validator, Began: el.local.Wall}, true
-}
-
-// Fetched notes the end of a fetch. If it succeeded, the wait for the next counts from when it began,
-// and validator is the one to present next time.
-func (el *Lists) Fetched(began int64, succeeded bool, validator string) {
-	if el.Serial() == 0 {
-		return
-	}
-	wait := el.Servers().RefreshEvery()
-	if succeeded {
-		el.current.Validator = validator
-	} else {
-		began, wait = el.local.Wall, min(wait, refetchAfter) // or one that hangs would be tried with no pause
-	}
-	el.current.NextFetch, el.current.Slow = began+wait.Milliseconds(), false
-	el.Save()
-}
-
-// Slow reports whether a round should wait for the publisher for as long as it can.
-func (el *Lists) Slow() bool { return el.Current().Slow }
-
-// Outwaited notes that a round has stopped waiting for a fetch, which may end with the process. The first time
-// earns the next round a long wait. The second is a failure, so that a publisher that hangs does not hold up every round.
-func (el *Lists) Outwaited() {
-	if el.Slow() {
-		el.Fetched(el.local.Wall, false, "")
-	} else if el.Serial() != 0 {
-		el.current.Slow = true
-		el.Save()
-	}
-}
-
 // Refuse ends the asking for some that did not follow.
 func (el *Lists) Refuse(asked []format.Hash) {
-	el.current.refused = append(el.current.refused[max(len(el.current.refused)-2*format.MaxPaired, 0):], asked...)
+	el.current.refused = withLatest(el.current.refused, asked)
+}
+
+func withLatest(ids, more []format.Hash) []format.Hash {
+	return append(ids[max(len(ids)-2*format.MaxPaired, 0):], more...)
 }

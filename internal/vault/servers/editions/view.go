@@ -8,6 +8,8 @@ type View interface {
 	Serial() uint64
 	Handovers() uint8
 	Due(cutOff bool) (Fetch, bool)
+	Fetch() (Fetch, bool)
+	Trails() bool
 	Fetched(began int64, succeeded bool, validator string)
 	Slow() bool
 	Outwaited()

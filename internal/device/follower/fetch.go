@@ -1,0 +1,83 @@
+package follower
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"keystead.example/keystead/internal/host/publisher"
+	"keystead.example/keystead/internal/proto/serverlist"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/servers/editions"
+)
+
+const (
+	// editionTimeout allows for the largest list on a slow link.
+	editionTimeout = time.Minute
+	// headStart is how long the servers have before the publisher is asked too. They send only a difference, and it the whole.
+	headStart = 1500 * time.Millisecond
+	// witnesses is how many servers must know of no later edition, if the publisher does not answer. One alone may be behind, or lie.
+	witnesses = 3
+)
+
+// fetch asks some servers and the publisher, and takes each edition as it comes. The error is the publisher's, unless a server has stood in.
+func (f *Follower) fetch(ctx context.Context, fetch editions.Fetch, servers []wire.Server) (validator string, err error) {
+	ask := func(ctx context.Context, enough int) (later *serverlist.List, answered int) {
+		ctx, cancel := context.WithTimeout(ctx, editionTimeout)
+		defer cancel()
+		if later, answered = publisher.FromServers(ctx, f.dialer, servers, fetch.Own, enough); later != nil && f.take(later) != nil {
+			return nil, 0
+		}
+		return later, answered
+	}
+	var later *serverlist.List
+	var answered int
+	first, stop := context.WithCancel(ctx)
+	defer stop()
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		later, answered = ask(first, 1)
+	}()
+	select {
+	case <-done:
+		if later != nil {
+			fetch.Validator = later.Tag()
+		}
+	case <-time.After(headStart):
+	}
+	if validator, err = f.fromPublisher(ctx, fetch); err == nil {
+		stop()
+	}
+	if <-done; err == nil || answered == 0 {
+		return validator, err
+	}
+	if f.logger.Warn("the server list's publisher does not answer, so its servers were asked", "error", err); later == nil {
+		ask(ctx, witnesses)
+	}
+	return fetch.Validator, nil
+}
+
+func (f *Follower) fromPublisher(ctx context.Context, fetch editions.Fetch) (validator string, err error) {
+	via := f.dialer.HTTPS()
+	defer via.CloseIdleConnections() // and any whose handshake has outlived its request
+	via.TLSClientConfig = f.tls
+	list, validator, err := publisher.FetchAny(ctx, via, fetch.URLs, fetch.Validator, editionTimeout)
+	if list != nil {
+		err = f.take(list)
+	}
+	return validator, err
+}
+
+func (f *Follower) take(list *serverlist.List) (err error) {
+	_ = f.device.Do(func(c *core.Core) error {
+		err = c.Replica.TakeEdition(list)
+		return nil
+	})
+	// A cache may still hold an edition that a peer has brought the successor of.
+	if errors.Is(err, serverlist.ErrOlder) {
+		return nil
+	}
+	return err
+}
