@@ -35,8 +35,14 @@ const outlines = {
 
 /** @typedef {keyof typeof outlines} Icon */
 
+/** Copying one is quicker than drawing it, and a list has many. @type {Partial<Record<Icon, Node>>} */
+const drawn = {};
+
 /** @param {Icon} name */
-export const icon = (name) => drawing(`icon ${name}-icon`, 24, outlines[name]);
+export function icon(name) {
+  drawn[name] ??= drawing(`icon ${name}-icon`, 24, outlines[name]);
+  return drawn[name].cloneNode(true);
+}
 
 /** A record's tile. A site's own icon is never fetched, since that would tell the site, or a third party, what the vault holds. @param {Kind} kind @param {string} name */
 export function tile(kind, name) {

@@ -79,8 +79,7 @@ export function rowsView(open, scrolledAway, foot) {
     show(found, shelf) {
       ({ first, total } = found);
       list.dataset.shelf = shelf;
-      list.style.setProperty("--before", `${first}`);
-      list.style.setProperty("--total", `${total}`);
+      Object.assign(list.style, { paddingTop: `calc(${first} * var(--row))`, height: `calc(${total} * var(--row))` });
       keep(list, found.rows, (r) => drawRow(r, open));
       for (const [i, li] of [...list.children].entries()) Object.assign(li, { ariaPosInSet: `${first + i + 1}`, ariaSetSize: `${total}` });
       stopAt(list.querySelector("li:focus-within") ?? list.firstElementChild);

@@ -137,7 +137,7 @@ async function backup() {
 }
 
 /** @param {string} title @param {string} text @param {() => unknown} work */
-const tool = (title, text, work) => h("div", "line spread", h("div", {}, h("h2", {}, title), hint(text)), button(`${title}…`, work));
+const tool = (title, text, work) => button([h("strong", {}, title), " ", h("span", "hint", text)], work, "option");
 
 /** @returns {View} */
 export const toolsView = () => ({
@@ -147,7 +147,7 @@ export const toolsView = () => ({
     h("h1", {}, "Tools"),
     h(
       "div",
-      "card lined",
+      "stack",
       tool("Import", "From Bitwarden, 1Password, KeePass, a browser and others. You see first what it would add or update.", importFile),
       tool("Export", "Every record, for another program.", exportFile),
       tool("Autofill copy", "Your logins and one-time codes, for an app that fills them in on an iPhone.", autofillCopy),
