@@ -163,6 +163,24 @@ func starAndFile(s *story) {
 	s.back()
 }
 
+func followAOneTimeCode(s *story) {
+	s.laptop.setField("brief", "totp", "otpauth://totp/x?secret=JBSWY3DPEHPK3PXP&period=1")
+	s.tapRow("brief")
+	s.click("Show the one-time code")
+	s.holds(`(code => !!code && code !== (window.firstCode ??= code))(document.querySelector(".record .revealed")?.textContent)`)
+	s.click("Back")
+}
+
+func readErrorsWithoutCommands(s *story) {
+	for said, want := range map[string]string{
+		"it has stopped answering; run `keystead sync` there and here, or `keystead devices remove` it": "It has stopped answering.",
+		"that device is a removed one: pair it again with `keystead invite`; nothing has changed":       "That device is a removed one; nothing has changed.",
+		"the disk is full; free some space": "The disk is full; free some space.",
+	} {
+		must(s.T, s.Is(fmt.Sprintf(`import("./controls.js").then(({explain}) => explain(new Error(%q)))`, said), want))
+	}
+}
+
 func saveAnAutofillCopy(s *story) {
 	s.click("Tools", "Autofill copy")
 	s.enter("Password for the file", passphrase+webdriver.Tab+passphrase)

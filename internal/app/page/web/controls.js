@@ -110,7 +110,21 @@ export const passwordInput = (required = true) => input({ type: "password", requ
 export const paperKeyInput = () => h("textarea", { required: true, rows: 3, ...asTyped });
 
 /** @param {string} text @param {HTMLElement} control @param {string} help */
-export const field = (text, control, help = "") => h("label", "field", h("span", {}, text), control, help && hint(help));
+export function field(text, control, help = "") {
+  const label = h("label", "field", h("span", {}, text), control, help && hint(help));
+  return control instanceof HTMLInputElement && control.type === "password" && isTouched() ? h("div", "peeked", label, peek(control)) : label;
+}
+
+/** Five words are hard to type unseen on glass. @param {HTMLInputElement} control */
+function peek(control) {
+  function toggle() {
+    control.type = control.type === "password" ? "text" : "password";
+    eye.ariaPressed = `${control.type === "text"}`;
+  }
+  const eye = Object.assign(harmless(tool("show", "Reveal", " what is typed", toggle)), { ariaPressed: "false" });
+  eye.onpointerdown = (event) => event.preventDefault(); // or the keyboard would go
+  return eye;
+}
 
 /** @param {HTMLInputElement} box @param {Child[]} text */
 export const choice = (box, ...text) => h("label", "choice", box, h("span", {}, text));

@@ -114,30 +114,34 @@ export function listedValue(value) {
   return valueBox(value, { path: value.path, value: value.id });
 }
 
-/** A record's one-time code, which shows until it has run out. @param {ShownRecord} record */
+/** A record's one-time code. Once shown, it is followed by the next for as long as a revealed value stays. @param {ShownRecord} record */
 export function codeBox({ path, id }) {
   const dots = "••••••";
   const text = h("span", "text", dots);
-  let timer = 0;
+  let [timer, until] = [0, 0];
   /** @param {"code" | "copy-code"} action */
   async function show(action) {
     const { code, seconds_left, doubtful } = await call(action, { path, id });
     const end = Date.now() + seconds_left * 1000;
     const tick = () => {
       const left = Math.round((end - Date.now()) / 1000);
-      fill(
-        text,
-        left < 0 ? dots : [h("span", "revealed", code), h("small", {}, ` ${left} s left`, doubtful && ", from a key that may be out of date")],
-      );
+      const told = h("small", {}, ` ${left} s left`, doubtful && ", from a key that may be out of date");
+      fill(text, left < 0 ? dots : [h("span", "revealed", code), told]);
       clearTimeout(timer);
       if (left >= 0) timer = setTimeout(tick, 1000);
+      else if (text.isConnected && Date.now() < until) show("code").catch(() => {}); // It stays covered.
     };
     tick();
     return code;
   }
-  const showCode = () => show("code");
+  /** @param {"code" | "copy-code"} action */
+  function begin(action) {
+    until = Date.now() + revealedMs;
+    return show(action);
+  }
+  const showCode = () => begin("code");
   const copyCode = async () => {
-    await putOnClipboard(show("copy-code").then((text) => ({ text })));
+    await putOnClipboard(begin("copy-code").then((text) => ({ text })));
     toast(["Copied the code of ", named(path), "."]);
   };
   const buttons = [tool("show", "Show", " the one-time code", showCode), tool("copy", "Copy", " the one-time code", copyCode, "t")];

@@ -3,7 +3,7 @@
 import { withoutCommands } from "./advice.js";
 import { call, download, hasCode } from "./api.js";
 import { ask, button, field, input, passwordInput, tell } from "./controls.js";
-import { bullets, fill, h, hint, named, note, p } from "./dom.js";
+import { bullets, fill, h, named, note, p } from "./dom.js";
 import { readChosen, sameBytes } from "./files.js";
 import { changeServers } from "./servers.js";
 import { weakWarning } from "./strength.js";
