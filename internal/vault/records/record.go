@@ -142,7 +142,15 @@ func (c *Change) AppendLive(buf []Write) []Write {
 // ShownFirst orders concurrent writes to one key: anything beats an import's rival, a value beats its removal, and an edit
 // beats another device's import.
 func ShownFirst(a, b Write) int {
-	return cmp.Or(FalseFirst(a.IsRival(), b.IsRival()), FalseFirst(a.Removes(), b.Removes()), FalseFirst(a.Of.Imported(), b.Of.Imported()), NewestFirst(a.Of, b.Of))
+	return cmp.Or(FalseFirst(a.IsRival(), b.IsRival()), FalseFirst(a.Removes(), b.Removes()), importsLast(a.Of, b.Of), NewestFirst(a.Of, b.Of))
+}
+
+// importsLast orders two imports by their items' dates. A logical clock says only which of the importing devices was busier.
+func importsLast(a, b *Change) int {
+	if a.Imported() && b.Imported() {
+		return cmp.Compare(b.Header().Time, a.Header().Time)
+	}
+	return FalseFirst(a.Imported(), b.Imported())
 }
 
 // IsRival reports whether an import has set a write beside the record's own, for the owner to choose.

@@ -1,6 +1,7 @@
 package transfer_test
 
 import (
+	"fmt"
 	"testing"
 
 	"keystead.example/keystead/internal/lists"
@@ -8,6 +9,35 @@ import (
 	"keystead.example/keystead/internal/vault/records/recordstest"
 	"keystead.example/keystead/internal/vault/records/transfer"
 )
+
+func TestExportsImportedApartShowTheLater(t *testing.T) {
+	for name, before := range map[string]func(*recordstest.Device){
+		"first imports": func(*recordstest.Device) {},
+		"updates":       func(d *recordstest.Device) { d.Load(item(10, "one")) },
+		"updates after an edit": func(d *recordstest.Device) {
+			d.Load(item(10, "one"))
+			d.Set("bank", "notes", "ours")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachVault(t, func(a *recordstest.Device, between func()) {
+				b := recordstest.NewDevice(t, 9)
+				before(a)
+				recordstest.Meet(a, b)
+				a.Load(item(30, "three"))
+				for i := range 10 { // Its logical clock gets ahead.
+					b.Set("other", "notes", fmt.Sprint(i))
+				}
+				b.Load(item(20, "two"))
+				b.Purge("other")
+				recordstest.Meet(a, b)
+				between()
+				wantPasswords(a, "three", "two")
+				wantPasswords(b, "three", "two")
+			})
+		})
+	}
+}
 
 func TestAnUpdateLeavesTheDateOfALaterEdit(t *testing.T) {
 	d := recordstest.NewDevice(t, 1)

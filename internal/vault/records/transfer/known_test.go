@@ -17,24 +17,6 @@ func wrongIf(wrong bool, format string, args ...any) error {
 	return nil
 }
 
-func TestKnownExportsImportedApartShowTheLater(t *testing.T) {
-	for _, first := range [][]transfer.Entry{nil, {item(10, "one")}} {
-		a, b := recordstest.NewDevice(t, 1), recordstest.NewDevice(t, 2)
-		a.Load(first...)
-		recordstest.Meet(a, b)
-		a.Load(item(30, "three"))
-		for i := range 10 { // Its logical clock gets ahead.
-			b.Set("other", "notes", fmt.Sprint(i))
-		}
-		b.Load(item(20, "two"))
-		recordstest.Meet(a, b)
-		recordstest.Equal(t, "conflicts", len(a.Conflicts()), 1)
-		recordstest.Equal(t, "the later is kept", recordstest.CurrentValues(a.State)["three"], true)
-		shown := recordstest.Must(a.Get("bank")).Fields["password"]
-		knownbug.Shows(t, "imports-made-apart-show-the-older-password", wrongIf(shown != "three", "%q is shown", shown))
-	}
-}
-
 func TestKnownAFirstImportThatCrossesAPurgeIsNotSilent(t *testing.T) {
 	a, b := recordstest.NewDevice(t, 1), recordstest.NewDevice(t, 2)
 	a.Load(item(10, "one"))
