@@ -23,10 +23,11 @@ import (
 	"keystead.example/keystead/lab/relayload"
 	"keystead.example/keystead/lab/shareload"
 	"keystead.example/keystead/lab/sim"
+	"keystead.example/keystead/lab/storm"
 )
 
 func main() {
-	child.Main(slices.Concat(fleet.Roles(), demo.Roles(), bench.Roles())...)
+	child.Main(slices.Concat(fleet.Roles(), demo.Roles(), bench.Roles(), storm.Roles())...)
 	signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
 	if !signal.Ignored(syscall.SIGHUP) { // as it is under nohup
 		signals = append(signals, syscall.SIGHUP)
@@ -49,6 +50,6 @@ func command() *cobra.Command {
 		Use: "demo", Short: "Show five devices keeping one vault identical through faults", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return demo.Run(cmd.Context(), cmd.OutOrStdout()) },
 	}, runCommand(), randomCommand(), shareCommand(), mergeCommand(), traceCommand(),
-		sim.Command(), bench.Command(), link.Command(), relayload.Command(), mailload.Command(), shareload.Command(), promises.Command(), release.Command())
+		sim.Command(), bench.Command(), link.Command(), relayload.Command(), mailload.Command(), shareload.Command(), storm.Command(), promises.Command(), release.Command())
 	return root
 }

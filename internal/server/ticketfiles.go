@@ -18,7 +18,7 @@ import (
 // The files that let tickets outlast a restart. A server runs on without them, as on a full disk:
 // a key that is lost or damaged costs each device one handshake, and a lost floor lets one replay through.
 const (
-	ticketKeysFile = "tickets.key"    // for each day, its number and its key
+	TicketKeysFile = "tickets.key"    // for each day, its number and its key
 	floorsFile     = "tickets.stamps" // written when the server stops
 )
 
@@ -33,7 +33,7 @@ type ticketFiles struct {
 func (f *ticketFiles) load() (floors []byte) {
 	const entrySize = 2 + len(datagram.Key{})
 	f.keys = map[datagram.Day]datagram.Key{}
-	for b := f.read(ticketKeysFile); len(b) >= entrySize; b = b[entrySize:] {
+	for b := f.read(TicketKeysFile); len(b) >= entrySize; b = b[entrySize:] {
 		// A hole in a damaged file reads as zeros, which anyone could seal a ticket with.
 		if key := datagram.Key(b[2:]); [8]byte(key[24:]) != [8]byte{} {
 			f.keys[datagram.Day(binary.BigEndian.Uint16(b))] = key
@@ -65,7 +65,7 @@ func WriteTicketKeys(dir string, keys map[datagram.Day]datagram.Key) error {
 	for day, key := range keys {
 		b = append(binary.BigEndian.AppendUint16(b, uint16(day)), key[:]...)
 	}
-	return writeTicketFile(dir, ticketKeysFile, b)
+	return writeTicketFile(dir, TicketKeysFile, b)
 }
 
 func (f *ticketFiles) saveFloors(floors []byte) {

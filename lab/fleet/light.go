@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math"
 	"net"
-	"net/netip"
 	"runtime"
 	"runtime/debug"
 	"time"
@@ -38,29 +37,30 @@ const (
 
 func (p *placement) lightFleet() *light.Fleet { return &light.Fleet{Plan: p.Plan, List: p.entries()} }
 
-func (p *placement) lightDevices() float64 { return float64(p.Light.Vaults) * p.MeanVault() }
+func (p *placement) lightDevices() float64 { return float64(p.Light.All()) * p.MeanVault() }
 
 func (p *placement) deviceHosts() int { return len(p.Hosts) - p.ServerHosts }
 
 // lightOnline is the most light devices that are online at once, on each machine for devices.
 func (p *placement) lightOnline() float64 {
-	devices := p.lightDevices()
+	devices := float64(p.Light.Vaults) * p.MeanVault()
 	if p.Storm != nil {
 		devices -= float64(p.Light.Vaults)
 	}
-	return devices * p.Online() / float64(p.deviceHosts())
+	standing := float64(p.Light.StandingVaults) * p.MeanVault() * p.Light.StandingOnline
+	return (devices*p.Online() + standing) / float64(p.deviceHosts())
 }
 
 // lightWarmUp is how long the light devices need to come online before the start.
 func (p *placement) lightWarmUp() time.Duration {
 	cores := assumedCores
-	if p.Storm != nil {
+	if p.Storm != nil && p.Light.StandingVaults == 0 {
 		return 0
 	} else if p.alone() {
 		cores = runtime.NumCPU()
 	}
 	eachMailbox := p.lightOnline() * float64(p.deviceHosts()) * p.lightBoxes()
-	return max(time.Duration(p.lightWeight())*arrivalCost/time.Duration(cores), time.Duration(eachMailbox)*arrivalGap)
+	return max(time.Duration(p.lightWeight())*arrivalCost/time.Duration(cores), time.Duration(eachMailbox)*arrivalGap, light.LeastWarmUp(p.Light))
 }
 
 // lightWeight is lightOnline, with those that have no relays counted by what they cost.
@@ -78,7 +78,7 @@ func (p *placement) lightBoxes() float64 {
 
 // lightCount keeps each process of light devices within the open-file limit. Each uses one core.
 func (s *supervisor) lightCount() int {
-	if s.Light.Vaults == 0 || s.share.Index < s.ServerHosts || s.share.Resume {
+	if s.Light.All() == 0 || s.share.Index < s.ServerHosts || s.share.Resume {
 		return 0 // They have no disk to resume from.
 	}
 	const worthAProcess, mostInOne = 500, 5000
@@ -137,7 +137,7 @@ func judgeLight(shares []manifest) *report.Light {
 
 // seedServers gives this machine's servers the light devices' past.
 func (s *supervisor) seedServers(ctx context.Context) error {
-	if s.Light.Vaults == 0 || s.share.Resume {
+	if s.Light.All() == 0 || s.share.Resume {
 		return nil
 	}
 	defer debug.FreeOSMemory()
@@ -154,6 +154,15 @@ func (s *supervisor) seedServers(ctx context.Context) error {
 }
 
 func (p *placement) lightNetwork() (n light.Network, err error) {
+	route, err := net.Dial("udp4", p.addr(p.timekeeper)) // It sends nothing, and shows which address the system would use.
+	if err != nil {
+		return n, err
+	}
+	defer route.Close()
+	source := route.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap()
+	if n = light.OneAddress(source); source.IsLoopback() && p.alone() && manyLoopbacks {
+		n = light.OwnAddresses(127)
+	}
 	for _, at := range p.servers {
 		addr, err := p.resolve(at)
 		if err != nil {
@@ -161,22 +170,7 @@ func (p *placement) lightNetwork() (n light.Network, err error) {
 		}
 		n.Servers = append(n.Servers, addr)
 	}
-	route, err := net.Dial("udp4", p.addr(p.timekeeper)) // It sends nothing, and shows which address the system would use.
-	if err != nil {
-		return n, err
-	}
-	n.Source = route.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap()
-	n.Loopback = n.Source.IsLoopback() && p.alone() && manyLoopbacks
-	n.Dial = func(ctx context.Context, from netip.Addr, to netip.AddrPort) (net.Conn, error) {
-		return dialerFrom(from).DialContext(ctx, "tcp4", to.String())
-	}
-	n.Listen = func() (*net.UDPConn, error) {
-		if n.Loopback {
-			return listenOnLoopback()
-		}
-		return net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.AddrPortFrom(n.Source, 0)))
-	}
-	return n, route.Close()
+	return n, nil
 }
 
 // runLight is a process of light devices. It takes the same two messages as a worker.

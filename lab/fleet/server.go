@@ -118,7 +118,7 @@ func processors(n int) string { return fmt.Sprint("GOMAXPROCS=", n) }
 // cores keeps a server on a machine for servers, or with light devices, to what the capacity plan gives it: one core, or two for a mailbox.
 func (r *serverRun) cores() int {
 	switch {
-	case r.ServerHosts == 0 && r.Light.Vaults == 0:
+	case r.ServerHosts == 0 && r.Light.All() == 0:
 		return threads(r.count(r.servers))
 	case r.plan.Role == workload.Mailboxes:
 		return min(2, runtime.GOMAXPROCS(0))

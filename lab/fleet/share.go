@@ -171,7 +171,7 @@ func (s *Share) prepare(progress io.Writer) (*supervisor, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.Fsync = s.Fsync || !s.alone() || len(p.Devices) <= devicesPerDisk || p.Light.Vaults > 0
+	s.Fsync = s.Fsync || !s.alone() || len(p.Devices) <= devicesPerDisk || p.Light.All() > 0
 	sup := &supervisor{placement: p, share: s, progress: progress, connections: map[int]int{}}
 	if s.Resume {
 		if err := sup.checkResumable(); err != nil {

@@ -1,21 +1,19 @@
 package fleet
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
 	"net/netip"
 	"os"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"keystead.example/keystead/internal/host/transport"
+	"keystead.example/keystead/lab/light"
 	"keystead.example/keystead/lab/record"
 )
 
@@ -27,44 +25,13 @@ func loopback() string {
 // manyLoopbacks says that all of 127.0.0.0/8 is this machine's.
 const manyLoopbacks = true
 
-// listenOnLoopback opens one socket for all those addresses, and for no other.
-func listenOnLoopback() (*net.UDPConn, error) {
-	config := net.ListenConfig{Control: func(_, _ string, c syscall.RawConn) (err error) {
-		failed := c.Control(func(fd uintptr) { err = unix.BindToDevice(int(fd), "lo") })
-		return errors.Join(failed, err)
-	}}
-	socket, err := config.ListenPacket(context.Background(), "udp4", ":0")
-	if err != nil {
-		return nil, err
-	}
-	return socket.(*net.UDPConn), nil
-}
-
 // dialer gives each device a loopback address of its own, as servers would see it. The search
 // for a free port also slows down long before one address runs out of them.
 func dialer(addr string, device int) *net.Dialer {
 	if !strings.HasPrefix(addr, "127.") {
 		return transport.NetDialer()
 	}
-	return dialerFrom(netip.AddrFrom4([4]byte{127, 1, byte(device / 250), byte(1 + device%250)}))
-}
-
-// dialerFrom leaves the choice to the system if source is zero.
-func dialerFrom(source netip.Addr) *net.Dialer {
-	d := transport.NetDialer()
-	if source.IsValid() {
-		d.LocalAddr = &net.TCPAddr{IP: source.AsSlice()}
-		usual := d.Control
-		d.Control = func(network, addr string, c syscall.RawConn) error {
-			if err := usual(network, addr, c); err != nil {
-				return err
-			}
-			return c.Control(func(fd uintptr) {
-				_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1) // an optimisation only
-			})
-		}
-	}
-	return d
+	return light.DialerFrom(netip.AddrFrom4([4]byte{127, 1, byte(device / 250), byte(1 + device%250)}))
 }
 
 // measureMachine reads what this machine has to offer. What it cannot read stays unlimited.

@@ -3,9 +3,7 @@
 package fleet
 
 import (
-	"errors"
 	"net"
-	"net/netip"
 	"time"
 
 	"keystead.example/keystead/lab/record"
@@ -15,9 +13,6 @@ import (
 
 const manyLoopbacks = false
 
-func listenOnLoopback() (*net.UDPConn, error) { return nil, errors.ErrUnsupported }
-
-func dialerFrom(netip.Addr) *net.Dialer { return dialer("", 0) }
 func loopback() string                  { return "127.0.0.1" }
 func dialer(string, int) *net.Dialer    { return &net.Dialer{KeepAlive: -1} }
 func measureMachine(string) resources   { return unlimited }

@@ -2,24 +2,19 @@ package light
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"keystead.example/keystead/internal/proto/datagram"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/sync/schedule/clock"
+	"keystead.example/keystead/internal/sync/schedule/tuning"
 )
 
-const (
-	// One mailbox at a time is asked for the backlog, and on arrival a second for a little of it.
-	fullBacklog, spareBacklog = 20 << 10, 2 << 10
-	// noticeWait is how long a notice waits for the same news to come by relay.
-	noticeWait = 50 * time.Millisecond
-	// A mailbox that has not answered after mailboxLate gets a stand-in, and after mailboxDead it is dropped.
-	mailboxLate, mailboxDead = 5 * time.Second, 10 * time.Second
-	// keptParts is how many of a device's edits its slot holds.
-	keptParts = 3
-)
+// One mailbox at a time is asked for the backlog, and on arrival a second for a little of it.
+const fullBacklog, spareBacklog = 20 << 10, 2 << 10
 
-// box is a device's dealings with one mailbox. It has one request outstanding at a time.
+// box is a device's dealings with one open mailbox. It has one request outstanding at a time.
 type box struct {
 	request  wire.Message
 	sentAt   time.Duration
@@ -30,67 +25,85 @@ type box struct {
 	mustRead       bool
 	noticedPeer    uint8
 	noticedCounter uint32
+	backlogBy      time.Duration // until then the small parts that it was asked for are awaited
 
-	// The slot is to get the latest edit; word for an absent peer whose edit has arrived; or a statement that wakes nobody.
-	owesDeposit, owesWord, owesNote bool
+	offer   note   // a head whose part has not come
+	fetches bool   // that has been asked for
+	covers  uint32 // the most edits that another device's deposit here brings
+	looked  uint32 // how many this device held when it last read the deposits
+
+	review, share bool // whether to write it is to be considered; receipts are to be left in it
+	pause         clock.Retry
 }
 
-// forgetRequest has a check-in that may not have arrived made again.
-func (b *box) forgetRequest() {
-	if checkIn, ok := b.request.(*wire.CheckIn); ok {
-		b.owesDeposit, b.owesWord = b.owesDeposit || len(checkIn.Upload) > 0, b.owesWord || checkIn.Notify
+// tendBoxes sends the requests that are due.
+func (d *device) tendBoxes() {
+	d.planWrites()
+	for _, i := range d.vault.mailboxes {
+		p := &d.paths[i]
+		if d.passed(&p.pause.At) {
+			p.review = true
+		}
+		switch {
+		case !p.open:
+		case p.request != nil:
+			d.awaitAnswer(p)
+		case d.passed(&p.readAt) && (p.mustRead || p.noticedCounter > d.counters[p.noticedPeer]):
+			d.readBox(p)
+		case p.review && p.answered && p.welcomed && d.muster == nil && p.pause.At == 0:
+			p.review = false
+			d.review(p)
+		}
+		d.fetch(p)
 	}
-	b.request = nil
 }
 
-// tendBox sends the request that is due, and returns when to look again.
-func (d *device) tendBox(now time.Duration, p *path) (next time.Duration) {
-	switch {
-	case !p.open:
-		return never
-	case p.request != nil && now >= p.sentAt+mailboxDead:
+func (d *device) awaitAnswer(p *path) {
+	if !d.due(p.sentAt + tuning.MailboxLate) {
+		return
+	}
+	if !p.failing && d.due(p.sentAt+tuning.MailboxLate+d.patience()) {
+		p.failing, p.rtt, d.chosen = true, d.clock.Now-p.sentAt, false
+	}
+	if d.due(p.sentAt + tuning.MailboxDead + 2*d.patience()) {
 		d.crowd.count(Unanswered)
 		d.drop(p)
-		return never
-	case p.request != nil && now >= p.sentAt+mailboxLate:
-		p.failing = true
-		return p.sentAt + mailboxDead
-	case p.request != nil:
-	case passed(&p.readAt, now) && (p.mustRead || p.noticedCounter > d.counters[p.noticedPeer]):
-		d.crowd.count(Reads)
-		d.ask(now, p, d.read(d.backlog(p)))
-	case p.answered && (p.owesDeposit || p.owesNote || p.owesWord && d.hushEnds == never && (d.standbyAt == never || d.rank(p) < usualMailboxes)):
-		d.crowd.count(CheckIns)
-		d.ask(now, p, d.checkIn(p))
-	default:
-		return p.readAt
 	}
-	return p.sentAt + mailboxLate
 }
 
-func (d *device) ask(now time.Duration, p *path, request wire.Message) {
-	p.request, p.sentAt, p.mustRead = request, now, false
+func (d *device) ask(p *path, request wire.Message) {
+	p.request, p.sentAt, p.mustRead = request, d.clock.Now, false
 	d.courier.Send(p.Path, request)
+	d.due(p.sentAt + tuning.MailboxLate)
 }
 
-func (d *device) backlog(p *path) uint32 {
-	asked := func(room uint32) bool {
-		return d.anyPath(wire.Mailbox, func(p *path) bool {
-			read, ok := p.request.(*wire.ReadBox)
-			return ok && read.Backlog == room
-		})
-	}
-	switch {
-	case p.answered || !asked(fullBacklog):
-		return fullBacklog
-	case !asked(spareBacklog):
-		return spareBacklog
-	}
-	return 0
+func (d *device) awaitsBacklog() bool {
+	return d.anyPath(wire.Mailbox, func(p *path) bool { return p.backlogBy != 0 && !d.due(p.backlogBy) })
 }
 
-func (d *device) read(backlog uint32) *wire.ReadBox {
-	read := &wire.ReadBox{Own: slotID(d.crowd.keys[d.index]), Backlog: backlog, Have: make([]wire.Position, len(d.counters))}
+func (d *device) readBox(p *path) {
+	hedged := func(p *path) bool {
+		read, ok := p.request.(*wire.ReadBox)
+		return ok && !p.answered && read.Backlog == spareBacklog
+	}
+	read := d.read()
+	if !d.awaitsBacklog() {
+		read.Backlog, p.backlogBy = fullBacklog, d.clock.Now+d.patience()*2/5
+	} else if p.leased && !p.answered && !d.anyPath(wire.Mailbox, hedged) {
+		read.Backlog = spareBacklog
+	}
+	if p.standby {
+		read.Backlog = min(read.Backlog, spareBacklog)
+	}
+	if !p.answered {
+		p.looked = d.held.total()
+	}
+	d.crowd.count(Reads)
+	d.ask(p, read)
+}
+
+func (d *device) read() *wire.ReadBox {
+	read := &wire.ReadBox{Own: slotID(d.crowd.keys[d.index]), Have: make([]wire.Position, len(d.counters))}
 	for i, counter := range d.counters {
 		read.Have[i] = wire.Position{Slot: slotID(d.crowd.keys[i]), Counter: uint64(counter)}
 	}
@@ -98,52 +111,29 @@ func (d *device) read(backlog uint32) *wire.ReadBox {
 	return read
 }
 
-func (d *device) checkIn(p *path) *wire.CheckIn {
-	size := headSize
-	if p.owesNote && d.noteIn > 1 {
-		size = headWithReceipts
-	}
-	if p.wrote >= d.counters[d.index] {
-		d.counters[d.index]++
-	}
-	p.wrote = d.counters[d.index]
-	read := d.read(0)
-	request := &wire.CheckIn{
-		Slot: wire.NewSlot(d.crowd.keys[d.index], p.Channel, uint64(p.wrote), d.note(statement, size)),
-		Have: read.Have, Nonce: read.Nonce, Notify: p.owesDeposit || p.owesWord,
-	}
-	p.slots[d.index].signed = fingerprint(&request.Slot)
-	for edit := d.held[d.index]; edit > 0 && len(request.Keep) < keptParts; edit-- {
-		request.Keep = append(request.Keep, partID(edit))
-	}
-	if p.owesDeposit {
-		request.Upload = []wire.Part{*d.deposit}
-	}
-	p.owesDeposit, p.owesWord, p.owesNote = false, false, false
-	return request
-}
-
-func (d *device) takeNotice(now time.Duration, p *path, at wire.Position) {
+func (d *device) takeNotice(p *path, at wire.Position) {
 	peer := d.slotOwner(at.Slot)
 	if peer < 0 || p.Role != wire.Mailbox || at.Counter > uint64(d.vault.devices[peer].counters[peer]) {
 		d.crowd.blame(p.server, errNotice)
 		return
 	}
-	d.awaitStatement(now, p, uint8(peer), uint32(at.Counter))
-}
-
-func (d *device) awaitStatement(now time.Duration, p *path, peer uint8, counter uint32) {
-	if counter > d.counters[peer] {
-		p.mustRead = p.mustRead || p.readAt != never && p.noticedPeer != peer
-		p.readAt, p.noticedPeer, p.noticedCounter = min(p.readAt, now+noticeWait), peer, counter
+	if uint32(at.Counter) <= d.counters[peer] {
+		return
 	}
+	var wait time.Duration
+	if d.relayOpen() && d.anyPeer(isHere) { // The same news is probably on its way by relay.
+		wait = d.patience() / 2
+	}
+	p.mustRead = p.mustRead || p.readAt != 0 && p.noticedPeer != uint8(peer)
+	p.noticedPeer, p.noticedCounter = uint8(peer), uint32(at.Counter)
+	d.clock.Sooner(&p.readAt, wait)
 }
 
-func (d *device) takeAnswer(now time.Duration, p *path, reply *wire.CheckedIn) {
+func (d *device) takeAnswer(p *path, reply *wire.CheckedIn) {
 	if !p.open {
 		return
 	}
-	heads, parts, err := d.check(now, p, reply)
+	heads, parts, err := d.check(p, reply)
 	if err != nil {
 		d.crowd.blame(p.server, err)
 	}
@@ -151,21 +141,62 @@ func (d *device) takeAnswer(now time.Duration, p *path, reply *wire.CheckedIn) {
 		d.drop(p)
 		return
 	}
-	read, _ := p.request.(*wire.ReadBox)
-	p.request, p.answered, p.failing = nil, true, err != nil
+	if checkIn, ok := p.request.(*wire.CheckIn); ok {
+		d.checkedIn(p, checkIn, reply.Limit != 0)
+	}
+	d.chosen = d.chosen && p.answered && p.failing == (err != nil)
+	p.request, p.answered, p.failing, p.review = nil, true, err != nil, true
+	p.backlogBy, p.rtt = 0, max(d.clock.Now-p.sentAt, p.rtt/2, 1)
 	for _, part := range parts {
-		if d.held.lacks(part.held) == 0 {
-			continue
-		}
 		d.take(part.held)
-		for i := range d.paths {
-			d.paths[i].owesWord = d.paths[i].owesWord || d.vault.devices[part.from].visit == nil
-		}
 	}
 	for _, head := range heads {
-		// A head that shows more than came with it is worth one read with room for the backlog.
-		if d.noteStatement(head); read == nil || read.Backlog < fullBacklog {
-			d.awaitStatement(now, p, head.from, head.counter)
+		if head.from == d.index {
+			continue
 		}
+		if d.noteStatement(head); head.part > p.covers {
+			p.covers, p.offer = head.part, head
+		}
+	}
+}
+
+func (d *device) takeRefusal(p *path, r *wire.Refusal) {
+	d.crowd.count(Refusals)
+	if _, writes := p.request.(*wire.CheckIn); !writes || r.Code != wire.RefusedFull {
+		d.drop(p)
+		return
+	}
+	p.request, p.failing, d.chosen = nil, true, false
+	d.pause(p)
+}
+
+func (d *device) fetching() bool {
+	return d.anyPath(wire.Mailbox, func(p *path) bool { return p.fetches })
+}
+
+// fetch asks for a part that a head has offered, once no answer is about to bring it. That takes a connection.
+func (d *device) fetch(p *path) {
+	if p.offer.part == 0 {
+		return
+	}
+	if d.held.lacks(p.offer.held) == 0 {
+		d.noteStatement(p.offer)
+		p.offer, p.fetches = note{}, false
+	} else if !d.fetching() && !d.awaitsBacklog() {
+		p.fetches = true
+		d.courier.Send(p.Path, &wire.FetchRange{Slot: slotID(d.crowd.keys[p.offer.from]), Part: partID(p.offer.part), Length: wire.MaxBacklogPart})
+	}
+}
+
+func (d *device) takeRange(p *path, r *wire.Range) {
+	p.offer, p.fetches = note{}, false
+	if len(r.Data) == 0 { // Its writer has since replaced it.
+		return
+	}
+	if n, ok := d.openPart(r.Slot, wire.Part{ID: r.Part, Data: slices.Clip(r.Data)}); ok {
+		d.take(n.held)
+	} else {
+		d.crowd.blame(p.server, errPart)
+		d.drop(p)
 	}
 }

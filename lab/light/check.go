@@ -51,7 +51,7 @@ func (d *device) slotOwner(id wire.SlotID) int {
 }
 
 // check returns what an answer brings, if it is all that an honest mailbox must say to the outstanding request.
-func (d *device) check(now time.Duration, p *path, reply *wire.CheckedIn) (heads, parts []note, err error) {
+func (d *device) check(p *path, reply *wire.CheckedIn) (heads, parts []note, err error) {
 	read, _ := p.request.(*wire.ReadBox)
 	checkIn, writes := p.request.(*wire.CheckIn)
 	if writes {
@@ -65,21 +65,26 @@ func (d *device) check(now time.Duration, p *path, reply *wire.CheckedIn) (heads
 	case writes && r.Find(read.Own) != checkIn.Slot.Mark():
 		return nil, nil, errNotTaken
 	case writes:
-		p.slots[d.index].counter, p.slots[d.index].since = uint32(checkIn.Slot.Counter), now
+		p.slots[d.index].counter, p.slots[d.index].since = uint32(checkIn.Slot.Counter), d.clock.Now
 	}
 	if heads, err = d.checkSlots(p, read, reply); err != nil {
 		return nil, nil, err
 	}
 	for _, backlog := range reply.Backlog {
 		for _, part := range backlog.Parts {
-			n, ok := open(&d.vault.secret, len(d.held), part.Data)
-			if !ok || n.kind != delivery || d.slotOwner(backlog.Slot) != int(n.from) || part.ID != partID(n.held[n.from]) {
+			n, ok := d.openPart(backlog.Slot, part)
+			if !ok {
 				return nil, nil, errPart
 			}
 			parts = append(parts, n)
 		}
 	}
 	return heads, parts, nil
+}
+
+func (d *device) openPart(slot wire.SlotID, part wire.Part) (n note, ok bool) {
+	n, ok = open(&d.vault.secret, len(d.held), part.Data)
+	return n, ok && n.kind == delivery && d.slotOwner(slot) == int(n.from) && part.ID == partID(n.held.total())
 }
 
 func (d *device) checkSlots(p *path, read *wire.ReadBox, reply *wire.CheckedIn) (heads []note, err error) {
@@ -117,7 +122,9 @@ func (d *device) checkSlots(p *path, read *wire.ReadBox, reply *wire.CheckedIn) 
 // mayBeSigned checks a liar's signature at once, since what the device does next depends on it, and any other when the run is over.
 func (c *Crowd) mayBeSigned(server int, r *wire.Receipt) bool {
 	if len(c.Servers[server].Lies) == 0 {
-		c.unchecked[server].keep(r)
+		if c.random.IntN(max(c.CheckOneIn, 1)) == 0 {
+			c.unchecked[server].keep(r)
+		}
 		return true
 	}
 	c.count(Receipts)

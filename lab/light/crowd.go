@@ -14,6 +14,7 @@ import (
 	"keystead.example/keystead/internal/proto/datagram"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/courier"
+	"keystead.example/keystead/internal/sync/schedule/tuning"
 	"keystead.example/keystead/lab/workload"
 )
 
@@ -37,6 +38,7 @@ type Crowd struct {
 	tally   Tally
 
 	unchecked []receipts // by server
+	far       delayLine
 }
 
 // vault is what the devices of one share.
@@ -44,6 +46,9 @@ type vault struct {
 	secret  [32]byte
 	devices []*device
 	places  []place
+	// The indexes of those places, by rank.
+	relays, mailboxes []int
+	standing          bool
 	// sent is the edits that have been put on their way to the other devices.
 	sent holdings
 }
@@ -51,7 +56,8 @@ type vault struct {
 // place is a vault's channel on one server.
 type place struct {
 	wire.Path
-	server int
+	server int // or ideal
+	trip   time.Duration
 	slots  []slotTruth // on a mailbox, by device
 }
 
@@ -63,15 +69,15 @@ func NewCrowd(f *Fleet, network Network, index, of int) (*Crowd, error) {
 	c := &Crowd{
 		Fleet: f, network: network, keys: f.slotKeys(), sooner: make(chan struct{}, 1), random: rand.New(source),
 		vaults: map[int]*vault{}, ports: newPorts(network, index, of), tally: Tally{Counts: map[Count]int{}},
-		unchecked: make([]receipts, len(f.Servers)),
+		unchecked: make([]receipts, len(f.Servers)), far: delayLine{sooner: make(chan struct{}, 1)},
 	}
 	c.world = courier.World{Wall: time.Now, Mono: c.now, Rand: source}
 	for i := range f.Servers {
 		c.minters = append(c.minters, datagram.NewResponder(source))
 		c.minters[i].SetKeys(f.ticketKeys(i), datagram.DayOf(time.Now()))
 	}
-	for n := index; n < f.Light.Vaults; n += of {
-		if err := c.addVault(n); err != nil {
+	for n := index; n < f.Light.All(); n += of {
+		if err := c.addVault(f.Light.Number(n)); err != nil {
 			return nil, errors.Join(err, c.ports.close())
 		}
 	}
@@ -85,22 +91,35 @@ func NewCrowd(f *Fleet, network Network, index, of int) (*Crowd, error) {
 
 func (c *Crowd) addVault(n int) error {
 	plans := c.LightVault(n)
-	v := &vault{secret: c.secret(n), sent: make(holdings, len(plans))}
+	v := &vault{secret: c.secret(n), sent: make(holdings, len(plans)), standing: workload.IsStanding(n)}
 	for rank, server := range c.rank(v.secret) {
-		p := place{Path: wire.Path{Role: wire.Relay, Server: c.List[server], Channel: channel(v.secret, rank)}, server: server}
+		p := place{Path: wire.Path{Role: wire.Relay, Channel: channel(v.secret, rank)}, server: server, trip: c.Distance.Least + c.upTo(max(c.Distance.Most-c.Distance.Least, 0))}
+		if server != ideal {
+			p.Server = c.List[server]
+		}
 		for i := 0; server >= c.Relays && i < len(plans); i++ {
-			p.Role, p.slots = wire.Mailbox, append(p.slots, slotTruth{counter: firstStatement(plans, i).counter, since: -workload.Never})
+			p.Role, p.slots = wire.Mailbox, append(p.slots, slotTruth{counter: firstStatement(plans, i).counter})
+		}
+		if p.Role == wire.Relay {
+			v.relays = append(v.relays, rank)
+		} else {
+			v.mailboxes = append(v.mailboxes, rank)
 		}
 		v.places = append(v.places, p)
 	}
 	for i := range plans {
 		d := newDevice(c, v, plans, i)
+		v.sent.take(d.held)
+		if v.devices = append(v.devices, d); d.neverComes() {
+			continue
+		}
+		d.makePaths()
 		if err := c.ports.assign(d); err != nil {
 			return err
 		}
-		d.mintTickets()
-		v.sent.take(d.held)
-		v.devices = append(v.devices, d)
+		if !c.NoTickets || v.standing {
+			d.mintTickets()
+		}
 	}
 	c.vaults[n] = v
 	return nil
@@ -123,6 +142,14 @@ func (c *Crowd) Tally() *Tally {
 	return t
 }
 
+// LeastWarmUp spreads the standing devices over the time from one ask of their leases to the next, so that the asks come evenly.
+func LeastWarmUp(l workload.Light) time.Duration {
+	if l.StandingVaults == 0 {
+		return 0
+	}
+	return tuning.AwayGap * 10 / 9
+}
+
 // Run plays the devices until ctx ends. Those that are online at the start come vault by vault, from warmUp before it.
 // Afterwards they stand still until Close.
 func (c *Crowd) Run(ctx context.Context, start time.Time, warmUp time.Duration) {
@@ -131,12 +158,17 @@ func (c *Crowd) Run(ctx context.Context, start time.Time, warmUp time.Duration) 
 	for _, v := range c.vaults {
 		at := c.upTo(warmUp*9/10) - warmUp
 		for _, d := range v.devices {
-			d.planFirstArrival(at)
-			heap.Push(&c.timers, d)
+			if !d.neverComes() {
+				d.planFirstArrival(at)
+				heap.Push(&c.timers, d)
+			}
 		}
 	}
 	c.mu.Unlock()
 	c.ports.serve(c)
+	var sending sync.WaitGroup
+	defer sending.Wait()
+	sending.Go(func() { c.far.run(ctx) })
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for ctx.Err() == nil {
@@ -190,8 +222,10 @@ func (c *Crowd) edit(e workload.LightEdit) {
 	for i := 1; i < len(devices) && d.visit == nil; i++ {
 		d = devices[(first+i)%len(devices)]
 	}
-	d.edit(e.Bytes)
-	d.step()
+	if !d.neverComes() {
+		d.edit(e.Bytes)
+		d.step()
+	}
 }
 
 func (c *Crowd) noteUnfinished() {
@@ -201,6 +235,10 @@ func (c *Crowd) noteUnfinished() {
 		if d.visit != nil && d.missed != nil {
 			c.count(Behind)
 			d.endWait()
+		}
+		if d.visit != nil && d.storing {
+			c.count(Unstored)
+			d.noteStored()
 		}
 	}
 }
@@ -215,6 +253,7 @@ func (c *Crowd) Close() error {
 		}
 	}
 	c.checkSignatures()
+	c.far.flush()
 	return c.ports.close()
 }
 

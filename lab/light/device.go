@@ -1,6 +1,7 @@
 package light
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -9,6 +10,8 @@ import (
 	"keystead.example/keystead/internal/proto/datagram"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/courier"
+	"keystead.example/keystead/internal/sync/schedule/clock"
+	"keystead.example/keystead/internal/sync/schedule/tuning"
 	"keystead.example/keystead/lab/workload"
 )
 
@@ -27,6 +30,7 @@ type device struct {
 
 	held     holdings
 	counters []uint32 // of its own latest statement, and of the latest that it has dealt with of each peer
+	peers    []peer   // by index, with a place for itself
 	unsent   int      // bytes of its own edits that have yet to be pushed
 	arrived  bool     // at least once
 
@@ -42,7 +46,11 @@ type visit struct {
 	budget  paths.Budget
 	since   time.Duration // when it was due
 	missed  holdings      // what had been sent by then, until it has that
+	storing bool          // it came with an edit, which no mailbox has confirmed
+	clock   clock.Clock   // as a scheduler's: it is never zero, which means no time
+	dialler
 	talk
+	depositor
 }
 
 // path is one device's use of a place.
@@ -50,29 +58,38 @@ type path struct {
 	*place
 	device *device
 	socket int
-	wrote  uint32 // the counter of its latest check-in here
+	slot
 	standing
 }
 
 // standing is what a path forgets at the end of a visit.
 type standing struct {
-	route            *route // while the courier wants a connection
-	open, up, leased bool
-	failing          bool
+	route *route // while the courier wants a connection
+	choice
+	open, welcomed, leased, failing bool
+	rtt                             time.Duration
+	greets                          bool          // it has yet to be greeted
+	hushedUntil                     time.Duration // until then another device calls the absent peers here
 	box
 }
 
 func newDevice(c *Crowd, v *vault, plans []workload.LightDevice, index int) *device {
 	first := firstStatement(plans, index)
-	d := &device{
-		crowd: c, vault: v, index: uint8(index), plan: plans[index],
-		held: first.held, counters: slices.Repeat([]uint32{seededCounter}, len(plans)), paths: make([]path, len(v.places)),
-	}
+	d := &device{crowd: c, vault: v, index: uint8(index), plan: plans[index], held: first.held, counters: slices.Repeat([]uint32{seededCounter}, len(plans))}
 	d.counters[index] = first.counter
-	for i := range d.paths {
-		d.paths[i] = path{place: &v.places[i], device: d}
-	}
 	return d
+}
+
+// neverComes reports whether a device sleeps through the whole run. It then needs no paths.
+func (d *device) neverComes() bool {
+	return !d.arrived && len(d.plan.Away) > 0 && d.plan.Away[0] == workload.Span{Until: workload.Never}
+}
+
+func (d *device) makePaths() {
+	d.paths, d.peers = make([]path, len(d.vault.places)), make([]peer, len(d.held))
+	for i := range d.paths {
+		d.paths[i] = path{place: &d.vault.places[i], device: d}
+	}
 }
 
 // mintTickets gives a device those that its last handshakes, an hour ago, would have brought.
@@ -80,9 +97,12 @@ func (d *device) mintTickets() {
 	const trip, renewIn = 50 * time.Millisecond, 20 * 24 * time.Hour
 	c, then := d.crowd, time.Now().Add(-time.Hour)
 	for _, p := range d.vault.places {
+		if p.server == ideal {
+			continue
+		}
 		sealed := datagram.Pass{Device: c.random.Uint64(), Channel: p.Channel, Born: datagram.DayOf(then)}
 		datagram.Fill(c.world.Rand, sealed.Secret[:])
-		pass := &courier.Pass{Trip: trip, RenewAt: then.Add(renewIn).Unix(), Network: home, UsedAt: then.Unix(), TestedAt: then.Unix()}
+		pass := &courier.Pass{Trip: cmp.Or(p.trip, trip), RenewAt: then.Add(renewIn).Unix(), Network: home, UsedAt: then.Unix(), TestedAt: then.Unix()}
 		if d.plan.NoUDP {
 			pass.Doubt = courier.NonePass
 		}
@@ -112,7 +132,11 @@ func (d *device) planArrival(at time.Duration) {
 
 func (d *device) arrive(now time.Duration) {
 	c := d.crowd
+	fromStorm := c.Storm != nil && !d.arrived && !d.vault.standing
 	if c.count(Arrivals); !d.arrived {
+		if d.vault.standing {
+			c.count(Standing)
+		}
 		if c.count(Devices); d.plan.NoUDP {
 			c.count(WithoutUDP)
 		}
@@ -120,19 +144,24 @@ func (d *device) arrive(now time.Duration) {
 			d.edit(d.plan.Brings)
 		}
 	}
-	d.visit = &visit{courier: courier.New(&c.world, &d.passes, home), since: d.turnAt}
+	d.visit = &visit{courier: courier.New(&c.world, &d.passes, home), since: d.turnAt, storing: fromStorm && d.plan.Brings > 0}
+	d.clock.Now = now + epoch
 	if d.held.lacks(d.vault.sent) > 0 {
 		d.missed = slices.Clone(d.vault.sent)
 	}
 	if d.turnAt = workload.Never; len(d.plan.Away) > 0 {
 		d.turnAt = d.plan.Away[0].From
 	}
-	d.beginTalk(now)
+	if d.beginRound(); fromStorm {
+		d.endCut()
+	} else if d.vault.standing {
+		d.settle()
+	}
 }
 
-func (d *device) leave(now time.Duration) {
+func (d *device) leave() {
 	d.courier.Leave()
-	d.flush(now)
+	d.flush()
 	d.endVisit()
 	d.planArrival(d.plan.Away[0].Until)
 	d.plan.Away = d.plan.Away[1:]
@@ -152,6 +181,10 @@ func (d *device) endVisit() {
 
 // take follows the arrival of edits.
 func (d *device) take(edits holdings) {
+	if d.held.lacks(edits) == 0 {
+		return
+	}
+	d.noteNews(edits)
 	if d.held.take(edits); d.missed != nil && d.held.lacks(d.missed) == 0 {
 		d.endWait()
 	}
@@ -159,8 +192,21 @@ func (d *device) take(edits holdings) {
 
 func (d *device) endWait() {
 	d.missed = nil
-	d.crowd.tally.ToCurrent.Add(d.crowd.now() - d.since)
+	took := d.crowd.now() - d.since
+	if d.crowd.tally.ToCurrent.Add(took); d.plan.NoUDP {
+		d.crowd.tally.ToCurrentNoUDP.Add(took)
+	}
 }
+
+func (d *device) noteStored() {
+	if d.storing {
+		d.storing = false
+		d.crowd.tally.ToStored.Add(d.crowd.now() - d.since)
+	}
+}
+
+// epoch keeps a visit's clock above zero during the warm-up.
+const epoch = 24 * time.Hour
 
 // step does all that is due. It follows every event.
 func (d *device) step() {
@@ -168,20 +214,39 @@ func (d *device) step() {
 	if d.turnAt <= now && d.visit == nil {
 		d.arrive(now)
 	} else if d.turnAt <= now {
-		d.leave(now)
+		d.leave()
 	}
 	wakeAt := d.turnAt
 	for again := d.visit != nil; again; {
-		talkAt := d.speak(now)
-		var wake time.Duration
-		wake, again = d.flush(now)
-		wakeAt = min(d.turnAt, talkAt, now+wake)
+		d.clock.Now, d.clock.WakeAt, d.clock.Again = now+epoch, now+epoch+time.Hour, false
+		d.speak()
+		d.tendBoxes()
+		d.choosePaths()
+		wake, news := d.flush()
+		again, wakeAt = news || d.clock.Again, min(d.turnAt, d.clock.WakeAt-epoch, now+wake)
 	}
 	d.crowd.wake(d, wakeAt)
 }
 
+// due reports whether a deadline is set and has come, and otherwise has the device step then.
+func (d *device) due(at time.Duration) bool {
+	if at > d.clock.Now {
+		d.clock.WakeAt = min(d.clock.WakeAt, at)
+	}
+	return d.clock.Passed(at)
+}
+
+// passed is due for a deadline that is then cleared.
+func (d *device) passed(at *time.Duration) bool {
+	due := d.due(*at)
+	if due {
+		*at = 0
+	}
+	return due
+}
+
 // flush does what the courier asks, and reports whether it had news.
-func (d *device) flush(now time.Duration) (wake time.Duration, news bool) {
+func (d *device) flush() (wake time.Duration, news bool) {
 	actions, wake := d.courier.Flush()
 	for i := range actions {
 		a := &actions[i]
@@ -199,10 +264,49 @@ func (d *device) flush(now time.Duration) (wake time.Duration, news bool) {
 		case courier.Break:
 			p.route.drop()
 		default:
-			d.hear(now, p, a)
+			d.hear(p, a)
 		}
 	}
 	return wake, news
+}
+
+// hear takes what the courier would tell a scheduler.
+func (d *device) hear(p *path, a *courier.Action) {
+	switch a.Verb {
+	case courier.Opening:
+		d.opening(p, a.Trip, a.Leased)
+	case courier.Moved:
+		if p.leased = a.Leased; !p.leased && p.held {
+			p.greets = true
+		}
+	case courier.Up:
+		d.up(p)
+	case courier.Down:
+		d.down(p)
+	case courier.Missed:
+		p.greets = p.greets || !p.standby || d.clock.Within(d.changedAt, tuning.CallLagging)
+		p.mustRead = true
+		d.clock.Sooner(&p.readAt, 0)
+	case courier.Deafened:
+		p.greets = true
+	case courier.Receive:
+		d.receive(p, a.Message)
+	}
+}
+
+func (d *device) receive(p *path, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Packet:
+		d.takePacket(p, m)
+	case *wire.Changed:
+		d.takeNotice(p, m.Position)
+	case *wire.CheckedIn:
+		d.takeAnswer(p, m)
+	case *wire.Range:
+		d.takeRange(p, m)
+	case *wire.Refusal:
+		d.takeRefusal(p, m)
+	}
 }
 
 func (d *device) pathOf(wanted *wire.Path) *path {

@@ -1,12 +1,9 @@
 package light
 
 import (
-	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"math/rand/v2"
-	"net"
-	"net/netip"
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
@@ -25,24 +22,31 @@ type Fleet struct {
 	*workload.Plan
 	// List has the entry of each of Plan.Servers.
 	List []wire.Server
+	// Distance puts the devices far from the servers.
+	Distance Distance
+	// Listed, if set, has two mailboxes stand for a whole list: the first for all that live, and the second for those that are dead.
+	Listed Listed
+	// NoTickets has the devices begin without any.
+	NoTickets bool
+	// CheckOneIn leaves the signatures of an honest mailbox's other receipts unchecked. Each costs as much as the rest of a read.
+	CheckOneIn int
+	// Week is how many edits of the past week lie in each of a standing vault's boxes.
+	Week int
+
+	// ranked has the servers of vaults that do not draw their own, by secret.
+	ranked map[[32]byte][]int
 }
 
-// Network is how one process reaches the servers.
-type Network struct {
-	Servers []netip.AddrPort
-	// Loopback gives each device an address of its own, in 127.128.0.0/9. Otherwise all have Source, and differ by port.
-	Loopback bool
-	Source   netip.Addr
-	// Dial connects from an address, or from any if that is zero.
-	Dial func(ctx context.Context, from netip.Addr, to netip.AddrPort) (net.Conn, error)
-	// Listen opens a UDP socket that receives for all of those addresses.
-	Listen func() (*net.UDPConn, error)
-}
+// Listed counts a list's mailboxes.
+type Listed struct{ Living, Dead int }
 
 // rank draws a vault's servers, best first: its mailboxes and then its relays. They are spread as evenly
 // as by the product's ranking, which takes a hundred times as long for a list of 300. A share of a larger event may have fewer
 // servers than a vault has ranks. They are then drawn again, under other channels, so that each gets the load that it would in the whole.
 func (f *Fleet) rank(secret [32]byte) (servers []int) {
+	if f.ranked[secret] != nil {
+		return f.ranked[secret]
+	}
 	r := rand.New(rand.NewChaCha8(secret))
 	draw := func(first, count, depth int) {
 		if f.Share == 0 || count == 0 {
@@ -54,9 +58,27 @@ func (f *Fleet) rank(secret [32]byte) (servers []int) {
 			}
 		}
 	}
-	draw(f.Relays, f.Mailboxes, MailboxDepth)
+	if f.Listed.Living == 0 {
+		draw(f.Relays, f.Mailboxes, MailboxDepth)
+	} else {
+		servers = f.Listed.draw(r, f.Relays)
+	}
 	if r.Float64() >= f.Light.OffRelays {
 		draw(0, f.Relays, relayDepth)
+	} else if f.Relays > 0 {
+		servers = append(servers, slices.Repeat([]int{ideal}, usualRelays)...)
+	}
+	return servers
+}
+
+// draw ranks a list's mailboxes, and returns the servers that stand for the first. A vault whose six are all dead
+// draws again: it would go to the outer mailboxes, which light devices do not.
+func (l Listed) draw(r *rand.Rand, living int) (servers []int) {
+	for !slices.Contains(servers, living) {
+		servers = servers[:0]
+		for _, n := range r.Perm(l.Living + l.Dead)[:min(MailboxDepth, l.Living+l.Dead)] {
+			servers = append(servers, living+min(1, max(0, l.Dead-n)))
+		}
 	}
 	return servers
 }

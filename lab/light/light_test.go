@@ -3,18 +3,19 @@ package light
 import (
 	"context"
 	"crypto/ed25519"
+	"fmt"
 	"net"
 	"net/netip"
 	"slices"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"keystead.example/keystead/internal/host/udpport"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server"
-	"keystead.example/keystead/internal/server/servercmd"
-	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/lab/workload"
 )
 
@@ -49,57 +50,44 @@ func (a alter) Serve(c server.Client, request wire.Message) wire.Message {
 	return reply
 }
 
-// storm runs one on real servers, until done says that enough has happened.
-func storm(t *testing.T, change func(*wire.CheckedIn, ed25519.PrivateKey), done func(*Tally) bool) *Tally {
+// play runs a fleet's light devices against a pool, from a time before the start until one after it.
+func play(t *testing.T, f *Fleet, p *pool, start time.Time, length time.Duration) *Tally {
 	t.Helper()
-	f := plan(t, `"relays": 2, "mailboxes": 2, "no_udp": 0.3, "light": {"vaults": 6}, "storm": {"for": "1ms", "with_edit": 0.3}`)
-	ctx, stop := context.WithTimeout(t.Context(), 2*time.Minute)
-	var running sync.WaitGroup
-	defer running.Wait()
-	defer stop()
 	network := Network{
 		Source: netip.MustParseAddr("127.0.0.1"),
-		Listen: func() (*net.UDPConn, error) { return net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}) },
+		Listen: func() (udpport.Port, error) {
+			_, port, err := p.ServerPorts("127.0.0.1:0", false)
+			return port, err
+		},
 		Dial: func(ctx context.Context, _ netip.Addr, to netip.AddrPort) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", to.String())
+			return p.Dial(ctx, "tcp", to.String())
 		},
 	}
-	for i := range f.Servers {
-		seed, ready := f.Secret("key", i), make(chan wire.Server, 1)
-		o := servercmd.Options{Role: wire.Relay, Dir: t.TempDir(), Listen: "127.0.0.1:0", Key: ed25519.NewKeyFromSeed(seed[:]), Drain: time.Millisecond}
-		if o.Ready = func(s wire.Server) { ready <- s }; i >= f.Relays {
-			o.Role = wire.Mailbox
-		}
-		if change != nil && o.Role == wire.Mailbox {
-			o.WrapHandler = func(h server.Handler, key ed25519.PrivateKey) server.Handler { return alter{h, key, change} }
-		}
-		if err := f.Seed(ctx, i, o.Dir, o.Key); err != nil {
-			t.Fatal(err)
-		}
-		running.Go(func() {
-			defer close(ready)
-			if err := servercmd.Run(ctx, o); ctx.Err() == nil {
-				t.Error(err)
-			}
-		})
-		f.List = append(f.List, <-ready)
-		network.Servers = append(network.Servers, netip.MustParseAddrPort(f.List[i].Addr))
+	for _, s := range f.List {
+		network.Servers = append(network.Servers, netip.MustParseAddrPort(s.Addr))
 	}
 	crowd, err := NewCrowd(f, network, 0, 1)
 	if err != nil {
 		t.Fatal(err)
 	}
-	running.Go(func() {
-		for ctx.Err() == nil && !done(crowd.Tally()) {
-			time.Sleep(10 * time.Millisecond)
-		}
-		stop()
-	})
-	crowd.Run(ctx, time.Now(), 0)
+	ctx, stop := context.WithDeadline(t.Context(), start.Add(length))
+	defer stop()
+	crowd.Run(ctx, start, time.Until(start))
 	if err := crowd.Close(); err != nil {
 		t.Fatal(err)
 	}
 	return crowd.Tally()
+}
+
+// storm runs a small one on real servers, and the virtual clock.
+func storm(t *testing.T, fields string, change func(*wire.CheckedIn, ed25519.PrivateKey)) (got *Tally) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		f := plan(t, `"relays": 2, "mailboxes": 2, "no_udp": 0.3, "storm": {"for": "1ms", "with_edit": 0.3}, `+fields)
+		p := servePool(t, f, func(h server.Handler, key ed25519.PrivateKey) server.Handler { return alter{h, key, change} })
+		got = play(t, f, p, time.Now(), 30*time.Second)
+	})
+	return got
 }
 
 func current(t *Tally) (n int) {
@@ -110,12 +98,13 @@ func current(t *Tally) (n int) {
 }
 
 func TestAllCatchUpOnHonestServers(t *testing.T) {
-	testrun.Long(t)
 	t.Parallel()
-	got := storm(t, nil, func(t *Tally) bool { return current(t) == returning && t.Counts[CheckIns] >= returning/2 })
-	n := got.Counts
-	if n[Devices] != returning || n[WithoutUDP] == 0 || n[Edits] == 0 || n[Receipts] < returning/2 || n[CheckIns] == 0 || n[Wrong]+n[Behind] > 0 {
-		t.Errorf("%+v", got)
+	for _, offRelays := range []int{0, 1} {
+		got := storm(t, fmt.Sprintf(`"light": {"vaults": 6, "off_relays": %d}`, offRelays), func(*wire.CheckedIn, ed25519.PrivateKey) {})
+		n := got.Counts
+		if current(got) != returning || n[Devices] != returning || n[WithoutUDP] == 0 || n[Edits] == 0 || n[Receipts] < returning || n[CheckIns] < returning/2 || n[Wrong]+n[Behind]+n[Unstored] > 0 {
+			t.Errorf("%+v", got)
+		}
 	}
 }
 
@@ -149,8 +138,7 @@ func TestEveryWrongAnswerIsFound(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			// Signatures are checked only at the end.
-			got := storm(t, c.change, func(t *Tally) bool { return t.Counts[Wrong] > 0 || name == "signature" && current(t) > 0 })
+			got := storm(t, `"light": {"vaults": 2}`, c.change)
 			if got.Counts[Wrong] == 0 || !strings.Contains(got.Examples[0], c.want.Error()) {
 				t.Errorf("want %q, got %+v", c.want, got)
 			}
@@ -173,7 +161,7 @@ func TestAShareLoadsEachServerAsTheWholeDoes(t *testing.T) {
 
 func FuzzOnlyASealedNoteOpens(f *testing.F) {
 	secret := &[32]byte{1}
-	sealed := note{push, 1, 7, holdings{3, 4}}.seal(secret, 100)
+	sealed := note{kind: push, from: 1, counter: 7, held: holdings{3, 4}}.seal(secret, 100)
 	f.Add(sealed)
 	f.Add(sealed[:99])
 	f.Add([]byte{})
@@ -185,21 +173,25 @@ func FuzzOnlyASealedNoteOpens(f *testing.F) {
 }
 
 func TestRelaysThatAreLeftOutDeliver(t *testing.T) {
-	c := &Crowd{Fleet: plan(t, `"relays": 2, "mailboxes": 2, "light": {"vaults": 1, "off_relays": 1}`), tally: Tally{Counts: map[Count]int{}}}
-	plans := c.LightVault(0)
-	v := &vault{sent: make(holdings, len(plans))}
-	for i := range plans {
-		v.devices = append(v.devices, newDevice(c, v, plans, i))
-		v.devices[i].visit = new(visit)
-	}
-	author := v.devices[0]
-	author.edit(100)
-	if author.depositEdit(0); author.deposit != nil {
-		t.Error("an edit was deposited with every peer online")
-	}
-	for _, d := range v.devices {
-		if d.held.lacks(v.sent) > 0 {
-			t.Errorf("device %d would be behind at its next visit, with nothing to fetch", d.index)
+	synctest.Test(t, func(t *testing.T) {
+		f := plan(t, `"relays": 2, "mailboxes": 1, "light": {"standing_vaults": 1, "standing_online": 1, "off_relays": 1, "edits_per_second": 0.2}`)
+		var deposits atomic.Int32
+		p := servePool(t, f, func(h server.Handler, _ ed25519.PrivateKey) server.Handler { return watch{h, &deposits} })
+		if got := play(t, f, p, time.Now().Add(time.Minute), time.Minute); got.Counts[Edits] < 10 || deposits.Load() > 0 {
+			t.Errorf("%d deposits with every peer online, after %+v", deposits.Load(), got)
 		}
+	})
+}
+
+// watch counts deposits. A device makes one for any peer that has not acknowledged an edit.
+type watch struct {
+	server.Handler
+	deposits *atomic.Int32
+}
+
+func (w watch) Serve(c server.Client, request wire.Message) wire.Message {
+	if checkIn, ok := request.(*wire.CheckIn); ok {
+		w.deposits.Add(int32(len(checkIn.Upload)))
 	}
+	return w.Handler.Serve(c, request)
 }

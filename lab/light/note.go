@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 
+	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 )
 
@@ -16,6 +17,7 @@ const (
 	greeting  kind = iota // asks each peer for what its sender lacks
 	statement             // brings no edit; also a slot's head
 	push                  // brings edits, and is acknowledged
+	bringing              // a greeting and a push in one
 	delivery              // brings edits, and is not; also a part
 )
 
@@ -25,6 +27,13 @@ type holdings []uint32
 func (h holdings) lacks(other holdings) (edits int) {
 	for i, n := range other {
 		edits += int(max(n, h[i]) - h[i])
+	}
+	return edits
+}
+
+func (h holdings) total() (edits uint32) {
+	for _, n := range h {
+		edits += n
 	}
 	return edits
 }
@@ -40,17 +49,24 @@ func (h holdings) take(other holdings) {
 type note struct {
 	kind    kind
 	from    uint8
+	stage   format.MusterStage
+	reach   uint8  // as in a statement
 	counter uint32 // of its sender's statements
+	heard   uint32 // a bit for each peer that its sender has heard in this round
+	part    uint32 // the ID of the latest part in a head's slot, or 0
 	held    holdings
 }
+
+// noteHeader is the bytes before a note's holdings.
+const noteHeader = 16
 
 // leastFill is too long to guess.
 const leastFill = 16
 
 func (n note) seal(secret *[32]byte, size int) []byte {
-	size = max(size, 6+4*len(n.held)+leastFill)
-	b := binary.BigEndian.AppendUint32(append(make([]byte, 0, size+len(secret)+8), byte(n.kind), n.from), n.counter)
-	for _, count := range n.held {
+	size = max(size, noteHeader+4*len(n.held)+leastFill)
+	b := append(make([]byte, 0, size+len(secret)+8), byte(n.kind), n.from, byte(n.stage), n.reach)
+	for _, count := range append([]uint32{n.counter, n.heard, n.part}, n.held...) {
 		b = binary.BigEndian.AppendUint32(b, count)
 	}
 	seed := sha256.Sum256(binary.BigEndian.AppendUint32(append(b, secret[:]...), uint32(size)))
@@ -63,20 +79,21 @@ func (n note) seal(secret *[32]byte, size int) []byte {
 
 // open reports whether b is a note of a vault with so many devices, exactly as it was sealed.
 func open(secret *[32]byte, devices int, b []byte) (n note, ok bool) {
-	if len(b) < 6+4*devices {
+	if len(b) < noteHeader+4*devices {
 		return n, false
 	}
-	n = note{kind(b[0]), b[1], binary.BigEndian.Uint32(b[2:]), make(holdings, devices)}
+	word := func(at int) uint32 { return binary.BigEndian.Uint32(b[at:]) }
+	n = note{kind(b[0]), b[1], format.MusterStage(b[2]), b[3], word(4), word(8), word(12), make(holdings, devices)}
 	for i := range n.held {
-		n.held[i] = binary.BigEndian.Uint32(b[6+4*i:])
+		n.held[i] = word(noteHeader + 4*i)
 	}
 	return n, int(n.from) < devices && bytes.Equal(b, n.seal(secret, len(b)))
 }
 
-// part returns a deposit of the sender's latest edit.
-func (n note) part(secret *[32]byte, editBytes int) wire.Part {
+// deposit returns a part that brings all that the sender holds. Its ID is the number of those edits.
+func (n note) deposit(secret *[32]byte, editBytes int) wire.Part {
 	n.kind = delivery
-	return wire.Part{ID: partID(n.held[n.from]), Data: n.seal(secret, min(editOverhead+editBytes, wire.MaxBacklogPart))}
+	return wire.Part{ID: partID(n.held.total()), Data: n.seal(secret, min(editOverhead+editBytes, wire.MaxBacklogPart))}
 }
 
 func partID(edit uint32) (id wire.PartID) {

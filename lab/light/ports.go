@@ -32,13 +32,16 @@ func newPorts(network Network, index, of int) ports {
 
 // assign gives a device its address, and each of its paths a socket.
 func (ps *ports) assign(d *device) error {
-	if ps.network.Loopback {
-		d.addr = netip.AddrFrom4([4]byte{127, 128 | byte(ps.next>>16), byte(ps.next >> 8), byte(ps.next)})
+	if ps.network.Block != 0 {
+		d.addr = netip.AddrFrom4([4]byte{ps.network.Block, 128 | byte(ps.next>>16), byte(ps.next >> 8), byte(ps.next)})
 		ps.next += ps.stride
 		clear(ps.used)
 	}
 	for i := range d.paths {
 		p := &d.paths[i]
+		if p.server == ideal {
+			continue
+		}
 		p.socket = ps.used[p.server]
 		ps.used[p.server]++
 		if p.socket == len(ps.sockets) {
@@ -46,7 +49,7 @@ func (ps *ports) assign(d *device) error {
 			if err != nil {
 				return err
 			}
-			ps.sockets = append(ps.sockets, udpport.Plain(socket))
+			ps.sockets = append(ps.sockets, socket)
 		}
 		ps.paths[ps.endOf(p)] = p
 	}
@@ -58,8 +61,13 @@ func (ps *ports) endOf(p *path) end {
 }
 
 func (ps *ports) send(p *path, datagram []byte) {
-	if p.passesDatagrams() {
-		ps.sockets[p.socket].Send(ps.endOf(p).Addr, datagram)
+	c := p.device.crowd
+	switch socket, to := ps.sockets[p.socket], ps.endOf(p).Addr; {
+	case !p.passesDatagrams() || c.loses():
+	case c.Distance.Least == 0:
+		socket.Send(to, datagram)
+	default:
+		c.far.after(p.trip, func() { socket.Send(to, datagram) })
 	}
 }
 
@@ -96,12 +104,12 @@ type reader struct {
 }
 
 func (r reader) Take(from udpport.Addr, datagram []byte) {
-	if !r.network.Loopback {
+	if r.network.Block == 0 {
 		from.Local = netip.Addr{}
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if p := r.ports.paths[end{r.socket, from}]; p != nil && r.ctx.Err() == nil && p.device.visit != nil && p.passesDatagrams() && p.device.courier.Take(p.Path, datagram) {
+	if p := r.ports.paths[end{r.socket, from}]; p != nil && r.ctx.Err() == nil && p.device.visit != nil && p.passesDatagrams() && !r.loses() && p.device.courier.Take(p.Path, datagram) {
 		p.device.step()
 	}
 }

@@ -36,8 +36,12 @@ type route struct {
 }
 
 func (p *path) connect() {
-	p.route = &route{path: p}
-	p.route.dial()
+	r := &route{path: p}
+	if p.route = r; p.failing && p.since == p.device.roundAt { // It has been redialling throughout the outage.
+		r.after(p.device.crowd.upTo(paths.AfterNetworkChange), r.dial)
+	} else {
+		r.dial()
+	}
 }
 
 func (p *path) hangUp() {
@@ -125,7 +129,11 @@ func (r *route) reach(ctx context.Context, deadline time.Time) (net.Conn, error)
 	c := r.device.crowd
 	limited, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
+	time.Sleep(r.trip)
 	conn, err := c.network.Dial(limited, r.device.addr, c.network.Servers[r.server])
+	if err == nil && r.trip > 0 {
+		conn = farConn{conn, &c.far, r.trip}
+	}
 	var wait time.Duration
 	if limited.Err() == nil {
 		r.tell(func() {
@@ -195,7 +203,7 @@ func (r *route) failed(err error, since time.Time) {
 	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.EADDRNOTAVAIL) {
 		c.count(Exhausted)
 	}
-	spare := d.anyPath(r.Role, func(p *path) bool { return p.up && p != r.path })
+	spare := d.anyPath(r.Role, func(p *path) bool { return p.welcomed && p != r.path })
 	delay := r.retry.Next(paths.Failure{At: time.Now(), Spare: spare, Dropped: r.dropped}, c.upTo)
 	r.drop()
 	r.conn, r.waiting = nil, true

@@ -2,298 +2,447 @@ package light
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/binary"
+	"slices"
 	"time"
 
+	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/sync/courier"
-	"keystead.example/keystead/lab/workload"
+	"keystead.example/keystead/internal/sync/muster"
+	"keystead.example/keystead/internal/sync/routes"
+	"keystead.example/keystead/internal/sync/schedule/clock"
+	"keystead.example/keystead/internal/sync/schedule/tuning"
 )
 
-// What a device says stands in for the scheduler. Sizes and waits are those of real devices in vaults of five: see journal/light-devices.md.
+// Sizes are those of real devices in vaults of five.
 const (
-	greetingSize, ackSize, callSize = 530, 340, 24
-	headSize, headWithReceipts      = 580, 1300
+	greetingSize, ackSize = 525, 340
+	// A call is so many bytes of the vault's secret, its sender, and a bit for each peer that it names.
+	callSecret, callSize = 16, 21
 	// editOverhead is what an envelope adds to an edit, and meanEdit stands for each that a peer is sent to catch up.
 	editOverhead, meanEdit = 420, 700
-
-	// After musterFor, peers that have not spoken are taken to be away.
-	musterFor = 2500 * time.Millisecond
-	// Word for those then waits for up to longestHush.
-	longestHush = 20 * time.Second
-	// The further ranks are put on standby after standbyAfter, and absent peers are called every callEvery.
-	standbyAfter, callEvery = 25 * time.Second, 26 * time.Second
-	// A deposit's receipts are passed on after shareAfter. An edit that needs no deposit shows in one slot after traceAfter.
-	shareAfter, traceAfter = time.Second, 2 * time.Second
-
-	never = workload.Never
 )
 
-// talk is what a device keeps for that during one visit.
+// talk stands in for the scheduler's round, its speaker and its calls. The muster is the product's own.
 type talk struct {
-	heard                                           uint32 // a bit for each peer that has spoken by relay
-	musterEnds, hushEnds, standbyAt, callAt, noteAt time.Duration
-	noteIn                                          int        // how many mailboxes are written at noteAt
-	deposit                                         *wire.Part // its latest edit
-	choose                                          bool       // the paths are to be chosen anew
+	roundAt, changedAt time.Duration
+	settledBy          time.Duration // paths that open by then are taken to have been open for long
+	muster             *muster.Muster
+	greetedAt, saidAt  time.Duration
+	heard              uint32 // a bit for each peer that has spoken by a live path
+	shown              bool
+	callAt             time.Duration
+	late, lateAt       time.Duration // how late an answer has lately come, and when
 }
 
-func (d *device) beginTalk(now time.Duration) {
-	d.talk = talk{musterEnds: now + musterFor, standbyAt: now + standbyAfter, callAt: now + musterFor, noteAt: never, choose: true}
-	d.hushEnds = d.musterEnds
-	if d.crowd.Storm != nil {
-		d.hushEnds += d.crowd.upTo(longestHush)
+type presence uint8
+
+const (
+	unsure presence = iota
+	here
+	away
+)
+
+// peer is what a device knows of another.
+type peer struct {
+	held     holdings // as it last stated
+	reach    uint8
+	waitsFor uint32 // the first statement to tell it what it waits to hear, or 0
+	contact
+}
+
+// contact is what is forgotten of a peer when a round begins.
+type contact struct {
+	presence presence
+	answered bool
+	askedAt  time.Duration // since when its answer is awaited
+	// It is to be greeted at recallAt, on the path where it has called, unless it has been heard by then.
+	recallAt time.Duration
+	calledOn *path
+	caller   uint32
+}
+
+func isAway(p *peer) bool { return p.presence == away }
+func isHere(p *peer) bool { return p.presence == here }
+
+// peersThat returns a bit for each that passes a test.
+func (d *device) peersThat(pass func(*peer) bool) (bits uint32) {
+	for i := range d.peers {
+		if i != int(d.index) && pass(&d.peers[i]) {
+			bits |= 1 << i
+		}
+	}
+	return bits
+}
+
+func (d *device) anyPeer(pass func(*peer) bool) bool { return d.peersThat(pass) != 0 }
+func (d *device) allAnswered() bool                  { return !d.anyPeer(func(p *peer) bool { return !p.answered }) }
+func (d *device) owes(p *peer) bool                  { return p.held.lacks(d.held) > 0 }
+
+func (d *device) behind() bool {
+	return d.anyPeer(func(p *peer) bool { return d.held.lacks(p.held) > 0 })
+}
+
+// patience is how long to wait for an answer. It goes by the quickest mailbox, or else relay.
+func (d *device) patience() time.Duration {
+	var quickest [wire.Direct]time.Duration
+	for i := range d.paths {
+		p := &d.paths[i]
+		rtt := p.rtt
+		if p.request != nil {
+			rtt = max(rtt, d.clock.Now-p.sentAt)
+		}
+		if rtt > 0 {
+			quickest[p.Role] = min(rtt, cmp.Or(quickest[p.Role], rtt))
+		}
+	}
+	wait := max(tuning.MinPatience, tuning.PatienceTrips*cmp.Or(quickest[wire.Mailbox], quickest[wire.Relay]))
+	if d.strained() {
+		wait = max(wait, d.late)
+	}
+	return min(wait, tuning.MaxPatience)
+}
+
+func (d *device) strained() bool { return d.clock.Within(d.lateAt, tuning.LateFor) }
+func (d *device) slow() bool     { return d.patience() > tuning.LiveFor/2 }
+func (d *device) crowded() bool  { return d.strained() && d.patience() > tuning.LiveFor/4 }
+
+func (d *device) beginRound() {
+	d.roundAt, d.changedAt = d.clock.Now, d.clock.Now
+	d.counters[d.index]++
+	for i := range d.peers {
+		if d.peers[i].contact = (contact{}); d.peers[i].held == nil {
+			d.peers[i].held = make(holdings, len(d.held))
+		}
 	}
 	if d.unsent > 0 {
 		d.vault.sent.take(d.held)
+		d.depositOwn()
 	}
 }
 
-// passed reports, once, that a time has come.
-func passed(at *time.Duration, now time.Duration) bool {
-	if *at > now {
-		return false
+// settle begins a visit as a device stands that has been online for hours.
+func (d *device) settle() {
+	d.settledBy, d.standingBy, d.changedAt = d.clock.Now+tuning.RoundLimit, true, 0
+	if d.crowd.Listed.Dead > 0 {
+		d.asksDeadAt = epoch + d.crowd.upTo(tuning.AwayGap)
 	}
-	*at = never
-	return true
+	for i, other := range d.vault.devices {
+		if p := &d.peers[i]; other.neverComes() {
+			p.presence, d.callAt = away, d.clock.Now+tuning.AwayGap+tuning.CallSlack*time.Duration(d.index)/format.MaxPaired
+		} else {
+			p.presence, p.answered = here, true
+		}
+	}
 }
 
-// speak says what is due, and returns when more will be.
-func (d *device) speak(now time.Duration) (next time.Duration) {
-	if passed(&d.musterEnds, now) {
-		if d.counters[d.index]++; d.heard != 0 {
-			d.broadcast(d.note(statement, greetingSize))
+func (d *device) beginMuster() {
+	var peers []format.DeviceID
+	for i := range d.peers {
+		if i != int(d.index) && len(d.vault.relays) > 0 {
+			peers = append(peers, format.DeviceID{byte(i)})
 		}
 	}
-	if d.unsent > 0 && d.musterEnds == never {
-		d.depositEdit(now)
+	d.muster = muster.Begin(d.clock.Now, peers)
+}
+
+func (d *device) musterFacts() muster.Facts {
+	return muster.Facts{
+		Now: d.clock.Now, Patience: d.patience(), Behind: d.behind(), Crowded: d.crowded(),
+		NoRelay: !d.relayOpen() && !d.relayHoped() && d.anyPath(wire.Mailbox, func(p *path) bool { return p.welcomed }),
 	}
-	if passed(&d.standbyAt, now) {
-		d.counters[d.index]++
-		d.choose = true
+}
+
+func (d *device) reviewMuster() {
+	m, f := d.muster, d.musterFacts()
+	if !m.Over(f) {
+		d.due(m.Next(f))
+		return
 	}
-	if d.choose {
-		d.choosePaths()
+	asked := cmp.Or(d.greetedAt, d.clock.Now)
+	if d.muster, d.chosen = nil, false; m.HasCompany() {
+		asked = d.clock.Now + f.Patience
+		closing := d.note(statement)
+		closing.stage = format.MusterClosing
+		d.broadcast(closing.seal(&d.vault.secret, greetingSize))
 	}
-	if passed(&d.callAt, now) {
-		d.callAt = now + callEvery
-		for i := range d.paths {
-			if p := &d.paths[i]; d.rank(p) < usual(p.Role) {
-				d.call(p)
-			}
+	if !f.NoRelay {
+		d.beginHush()
+	}
+	for i := range d.peers {
+		if p := &d.peers[i]; !p.answered {
+			p.askedAt = asked
 		}
 	}
-	passed(&d.hushEnds, now)
-	notes := passed(&d.noteAt, now)
-	if notes {
-		d.counters[d.index]++
+	d.reviewBoxes()
+}
+
+// speak says what is due on live paths.
+func (d *device) speak() {
+	if d.muster != nil {
+		d.reviewMuster()
 	}
-	next = min(d.musterEnds, d.hushEnds, d.standbyAt, d.callAt, d.noteAt)
+	if d.muster == nil && d.greetedAt != 0 {
+		d.showSelf()
+	}
 	for i := range d.paths {
-		if p := &d.paths[i]; p.Role == wire.Mailbox {
-			p.owesNote = p.owesNote || notes && d.rank(p) < d.noteIn
-			next = min(next, d.tendBox(now, p))
+		if p := &d.paths[i]; p.greets && p.open && (d.muster == nil || p.Role == wire.Relay && !p.leased) {
+			p.greets = false
+			d.greet(p)
 		}
 	}
-	return next
-}
-
-func usual(role wire.Role) int {
-	if role == wire.Relay {
-		return usualRelays
-	}
-	return usualMailboxes
-}
-
-// rank counts the better paths of a role that are not failing.
-func (d *device) rank(of *path) (rank int) {
-	for i := 0; &d.paths[i] != of; i++ {
-		if p := &d.paths[i]; p.Role == of.Role && !p.failing {
-			rank++
+	for i := range d.peers {
+		p := &d.peers[i]
+		if d.passed(&p.recallAt) && p.calledOn.open {
+			d.send(p.calledOn, p.caller, d.note(greeting).seal(&d.vault.secret, ackSize))
+		}
+		if i != int(d.index) && d.muster == nil && p.askedAt != 0 && p.presence != away && d.due(p.askedAt+d.patience()) {
+			p.presence, d.chosen = away, false
+			d.clock.Sooner(&d.callAt, 0)
+			d.reviewBoxes()
 		}
 	}
-	return rank
+	if d.passed(&d.callAt) {
+		d.callPeers()
+	}
 }
 
-func (d *device) holds(p *path) bool { return p.Role == wire.Relay && d.rank(p) < usualRelays }
+// note returns one with this device's statement, which is made anew unless it is fresh.
+func (d *device) note(k kind) note {
+	if d.clock.Throttle(&d.saidAt, tuning.LiveFor) {
+		d.counters[d.index]++
+	}
+	n := note{kind: k, from: d.index, reach: d.reach.Byte(), counter: d.counters[d.index], heard: d.heard, held: d.held}
+	if d.muster != nil {
+		n.stage = format.Mustering
+	}
+	return n
+}
 
-func (d *device) choosePaths() {
-	wants := make([]courier.Want, 0, relayDepth+MailboxDepth)
-	for i := range d.paths {
-		if p := &d.paths[i]; d.holds(p) {
-			wants = append(wants, courier.Want{Path: p.Path, Use: courier.Hold})
-		} else if p.Role == wire.Mailbox || d.standbyAt == never {
-			wants = append(wants, courier.Want{Path: p.Path, Use: courier.Watch})
+func (d *device) outdate() { d.saidAt = 0 }
+
+// stateReach follows a change in how many ranks are needed.
+func (d *device) stateReach(reach routes.Reach) {
+	deeper := reach.Mailboxes > d.reach.Mailboxes
+	d.reach = reach
+	if d.outdate(); reach.Byte() == 0 && d.anyPeer(isHere) { // Peers that followed can come back.
+		d.broadcast(d.note(statement).seal(&d.vault.secret, ackSize))
+	}
+	if deeper && !d.anyPath(wire.Mailbox, func(p *path) bool { return !p.spare && p.works() }) {
+		for i := range d.peers {
+			d.peers[i].waitsFor = d.counters[d.index] + 1
 		}
 	}
-	d.choose = false
-	d.courier.Want(wants)
-}
-
-func (d *device) note(k kind, size int) []byte {
-	return note{k, d.index, d.counters[d.index], d.held}.seal(&d.vault.secret, size)
 }
 
 func (d *device) send(p *path, to uint32, data []byte) {
-	d.crowd.count(Packets)
-	d.courier.Send(p.Path, &wire.Packet{Peer: to, Data: data})
+	if d.crowd.count(Packets); p.server == ideal {
+		d.sendIdeal(p, to, data)
+	} else {
+		d.courier.Send(p.Path, &wire.Packet{Peer: to, Data: data})
+	}
 }
 
 func (d *device) broadcast(data []byte) {
 	for i := range d.paths {
-		if p := &d.paths[i]; p.open && !p.leased && d.holds(p) {
+		if p := &d.paths[i]; p.open && !p.leased && p.held {
 			d.send(p, 0, data)
 		}
 	}
 }
 
-// relaysLeftOut reports whether the run leaves out this vault's relays. They are then taken to work.
-func (d *device) relaysLeftOut() bool {
-	return d.crowd.Relays > 0 && !d.anyPath(wire.Relay, func(*path) bool { return true })
-}
-
-// peerIsAway reports whether one has not spoken, or has said goodbye since.
-func (d *device) peerIsAway() bool {
-	relayed := !d.relaysLeftOut()
-	for i, peer := range d.vault.devices {
-		if peer != d && (relayed && d.heard&(1<<i) == 0 || peer.visit == nil) {
-			return true
+// tell sends something by the first relay alone.
+func (d *device) tell(data []byte) {
+	for _, i := range d.vault.relays {
+		if p := &d.paths[i]; p.open && !p.leased {
+			d.send(p, 0, data)
+			return
 		}
 	}
-	return false
 }
 
-func (d *device) call(p *path) {
-	if p.open && d.peerIsAway() {
-		d.send(p, 0, d.vault.secret[:callSize])
+// showSelf calls nobody on the first mailbox, once in a round, so that a copy of this device would notice it.
+func (d *device) showSelf() {
+	for _, i := range d.vault.mailboxes {
+		if p := &d.paths[i]; !d.shown && p.open {
+			d.shown = true
+			d.send(p, 0, d.token(0))
+		}
+	}
+}
+
+// expect begins the wait for some peers' answers.
+func (d *device) expect(peers uint32) {
+	for i := range d.peers {
+		if p := &d.peers[i]; peers&(1<<i) != 0 && p.askedAt == 0 && p.presence != away {
+			p.askedAt = d.clock.Now
+		}
 	}
 }
 
 func (d *device) greet(p *path) {
-	if d.unsent > 0 {
-		d.send(p, 0, d.note(push, editOverhead+d.unsent))
+	silent := d.peersThat(func(p *peer) bool { return !p.answered })
+	switch {
+	case p.standby:
+		d.call(p, silent)
+		return
+	case p.Role == wire.Mailbox && d.relayHoped():
+		d.call(p, d.peersThat(isAway))
+	case p.leased && p.held:
+		return
+	case p.leased:
+		d.call(p, silent)
+	default:
+		k, size := greeting, greetingSize
+		if d.unsent > 0 && d.greetedAt == 0 {
+			k, size = bringing, greetingSize+editOverhead+d.unsent
+		}
+		if d.greetedAt = cmp.Or(d.greetedAt, d.clock.Now); d.muster != nil {
+			d.muster.Relayed(d.clock.Now, p.rank == 0)
+		}
+		d.send(p, 0, d.note(k).seal(&d.vault.secret, size))
 	}
-	d.send(p, 0, d.note(greeting, greetingSize))
+	if d.muster == nil && (p.Role == wire.Relay || !d.relayHoped() || d.greetedAt != 0) {
+		d.expect(silent)
+	}
+}
+
+func (d *device) call(p *path, peers uint32) {
+	if peers != 0 {
+		d.send(p, 0, d.token(peers))
+	}
+}
+
+func (d *device) token(called uint32) []byte {
+	return binary.BigEndian.AppendUint32(append(slices.Clone(d.vault.secret[:callSecret]), d.index), called)
+}
+
+// callPeers calls those that are away, wherever no other device does.
+func (d *device) callPeers() {
+	called := d.peersThat(func(p *peer) bool { return isAway(p) && (!p.answered || d.owes(p)) })
+	if called == 0 {
+		return
+	}
+	lags := d.clock.Within(d.changedAt, tuning.CallLagging) && d.anyPeer(func(p *peer) bool { return isAway(p) && d.owes(p) })
+	for i := range d.paths {
+		if p := &d.paths[i]; p.open && p.hushedUntil <= d.clock.Now && (!p.standby || lags && p.Role == wire.Relay) {
+			d.call(p, called)
+		}
+	}
+	d.clock.Sooner(&d.callAt, tuning.AwayGap)
+	d.due(d.callAt)
+}
+
+func (d *device) takeCall(p *path, m *wire.Packet) {
+	from, called := m.Data[callSecret], binary.BigEndian.Uint32(m.Data[callSecret+1:])
+	if int(from) >= len(d.peers) {
+		d.crowd.blame(p.server, errPacket)
+		return
+	}
+	if crossed := d.clock.Within(clock.After(d.callAt, -tuning.AwayGap), time.Second); called&^(1<<d.index) != 0 && (!crossed || from < d.index) {
+		p.hushedUntil = d.clock.Now + tuning.AwayGap + tuning.CallSlack
+	}
+	caller := &d.peers[from]
+	if called&(1<<d.index) == 0 || caller.recallAt != 0 && p.Role == wire.Mailbox {
+		return
+	}
+	if caller.calledOn, caller.caller = p, m.Peer; p.Role == wire.Mailbox && d.relayOpen() {
+		d.clock.Sooner(&caller.recallAt, d.patience()/2)
+	} else {
+		d.clock.Sooner(&caller.recallAt, 0)
+	}
 }
 
 func (d *device) edit(bytes int) {
 	d.crowd.count(Edits)
 	d.held[d.index]++
-	d.counters[d.index]++
-	if d.unsent = min(d.unsent+bytes, wire.MaxBacklogPart); d.visit != nil {
-		d.vault.sent.take(d.held)
-		d.broadcast(d.note(push, editOverhead+bytes))
-	}
-}
-
-// depositEdit leaves the latest edit in every mailbox if a peer is away, and otherwise a trace of it in one.
-func (d *device) depositEdit(now time.Duration) {
-	bytes := d.unsent
-	if d.unsent = 0; !d.peerIsAway() {
-		d.noteAt, d.noteIn = min(d.noteAt, now+traceAfter), 1
-		if d.relaysLeftOut() {
-			for _, peer := range d.vault.devices {
-				peer.take(d.held)
-			}
-		}
+	if d.unsent = min(d.unsent+bytes, wire.MaxBacklogPart); d.visit == nil {
 		return
 	}
-	d.counters[d.index]++
-	d.deposit = new(note{from: d.index, held: d.held}.part(&d.vault.secret, bytes))
-	d.noteAt, d.noteIn = min(d.noteAt, now+shareAfter), usualMailboxes
-	for i := range d.paths {
-		d.paths[i].owesDeposit = true
-	}
-}
-
-// hear takes what the courier would tell a scheduler.
-func (d *device) hear(now time.Duration, p *path, a *courier.Action) {
-	switch a.Verb {
-	case courier.Opening, courier.Moved:
-		wasOpen := p.open
-		switch p.open, p.leased = true, a.Leased; {
-		case d.holds(p) && !p.leased:
-			d.greet(p)
-		case wasOpen:
-		case p.Role == wire.Mailbox:
-			p.readAt, p.mustRead, p.answered = now, true, false
-		default:
-			d.call(p)
-		}
-	case courier.Up:
-		if d.anyPath(p.Role, func(p *path) bool { return p.failing }) && !d.anyPath(p.Role, func(p *path) bool { return p.up }) {
-			d.endOutage()
-		}
-		if p.up = true; p.Role == wire.Relay {
-			d.setFailing(p, false)
-		}
-	case courier.Down:
-		if p.request != nil {
-			d.crowd.count(Unanswered)
-		}
-		p.open, p.up = false, false
-		p.forgetRequest()
-		d.setFailing(p, true)
-	case courier.Missed:
-		p.readAt, p.mustRead = min(p.readAt, now), true
-	case courier.Receive:
-		d.receive(now, p, a.Message)
-	}
-}
-
-func (d *device) setFailing(p *path, failing bool) {
-	d.choose, p.failing = d.choose || p.Role == wire.Relay && failing != p.failing, failing
-}
-
-func (d *device) receive(now time.Duration, p *path, m wire.Message) {
-	switch m := m.(type) {
-	case *wire.Packet:
-		d.takePacket(p, m)
-	case *wire.Changed:
-		d.takeNotice(now, p, m.Position)
-	case *wire.CheckedIn:
-		d.takeAnswer(now, p, m)
-	case *wire.Refusal:
-		d.crowd.count(Refusals)
-		d.drop(p)
-	}
-}
-
-func (d *device) drop(p *path) {
-	d.courier.Drop(p.Path)
-	p.open = false
-	p.forgetRequest()
+	d.clock.Now = d.crowd.now() + epoch
+	d.vault.sent.take(d.held)
+	d.changedAt = d.clock.Now
+	d.outdate()
+	d.broadcast(d.note(push).seal(&d.vault.secret, editOverhead+bytes))
+	d.expect(^uint32(0))
+	d.depositOwn()
 }
 
 func (d *device) takePacket(p *path, m *wire.Packet) {
-	if bytes.Equal(m.Data, d.vault.secret[:callSize]) {
+	if len(m.Data) == callSize && bytes.HasPrefix(m.Data, d.vault.secret[:callSecret]) {
+		d.takeCall(p, m)
 		return
 	}
 	n, ok := open(&d.vault.secret, len(d.held), m.Data)
 	if !ok {
 		d.crowd.blame(p.server, errPacket)
 		return
+	} else if n.from == d.index { // A liar's replay.
+		return
 	}
+	from, id := &d.peers[n.from], format.DeviceID{n.from}
 	first, news := d.heard&(1<<n.from) == 0, d.held.lacks(n.held) > 0
-	d.heard |= 1 << n.from
-	if n.kind == push || n.kind == delivery {
+	echoes, asks := n.heard&(1<<d.index) != 0, n.kind == greeting || n.kind == bringing
+	if from.presence == away && !asks && from.askedAt != 0 && d.clock.Within(from.askedAt, 2*tuning.MaxPatience) {
+		d.late, d.lateAt = 2*(d.clock.Now-from.askedAt), d.clock.Now
+	}
+	if d.heard |= 1 << n.from; first {
+		d.outdate()
+	}
+	from.presence, from.answered = here, from.answered || echoes
+	if echoes {
+		from.recallAt = 0
+	}
+	if n.kind != greeting && n.kind != statement {
 		d.take(n.held)
 	}
-	d.noteStatement(n)
-	switch lacking := n.held.lacks(d.held); {
-	case n.kind == push && news:
-		d.send(p, m.Peer, d.note(statement, ackSize))
-	case n.kind != greeting:
-	case news:
-		d.send(p, m.Peer, d.note(delivery, min(ackSize+lacking*meanEdit, wire.MaxData)))
-		d.send(p, m.Peer, d.note(greeting, greetingSize))
-	case first || lacking > 0 || d.rank(p) == 0:
-		d.send(p, m.Peer, d.note(delivery, min(ackSize+lacking*meanEdit, wire.MaxData)))
+	if d.noteStatement(n); !d.owes(from) || asks {
+		from.askedAt = 0
+	}
+	if d.muster != nil {
+		d.muster.Heard(muster.Letter{From: id, Stage: n.stage, Request: asks, Echo: from.answered}, d.clock.Now)
+	}
+	d.answer(p, m.Peer, n, first, news)
+}
+
+// answer replies to a note. first says that its sender had not been heard in this round, and news that it showed an edit which this device lacked.
+func (d *device) answer(p *path, to uint32, n note, first, news bool) {
+	id, lacking := format.DeviceID{n.from}, n.held.lacks(d.held)
+	say := func(k kind, size int) { d.send(p, to, d.note(k).seal(&d.vault.secret, min(size, wire.MaxData))) }
+	switch asks := n.kind == greeting || n.kind == bringing; {
+	case d.muster != nil && d.muster.Holds(id):
+		if asks && d.muster.Serve(id, d.musterFacts()) {
+			say(delivery, ackSize+lacking*meanEdit)
+		}
+	case news && (n.kind == greeting || n.kind == statement):
+		say(bringing, ackSize+lacking*meanEdit)
+	case asks && lacking > 0 && (!first || d.answersFor(n.from)):
+		say(delivery, ackSize+lacking*meanEdit)
+	case asks && (first || p.rank == 0), news, first && n.stage != format.MusterClosing:
+		say(statement, ackSize)
 	}
 }
 
-// noteStatement spares the device a peer's slot, if it has all that the statement shows.
+// answersFor reports whether this device is the one, of all that hear a greeting, to send what its sender lacks.
+func (d *device) answersFor(asker uint8) bool {
+	before := uint32(1)<<d.index - 1
+	return d.peersThat(func(p *peer) bool { return isHere(p) && !d.owes(p) })&before&^(1<<asker) == 0
+}
+
+// noteStatement follows a peer's, by any path. It spares the device that peer's slots, if it has all that the statement shows.
 func (d *device) noteStatement(n note) {
-	if n.from != d.index && d.held.lacks(n.held) == 0 {
+	if n.from == d.index {
+		return
+	}
+	from := &d.peers[n.from]
+	if n.counter > d.counters[n.from] {
+		d.chosen, from.reach = d.chosen && from.reach == n.reach, n.reach
+		if d.muster != nil {
+			d.muster.Stated(format.DeviceID{n.from}, d.clock.Now)
+		}
+	}
+	if from.held.take(n.held); d.held.lacks(n.held) == 0 {
 		d.counters[n.from] = max(d.counters[n.from], n.counter)
 	}
 }

@@ -10,6 +10,7 @@ const (
 	Devices    Count = "devices" // that have been online
 	WithoutUDP Count = "without_udp"
 	Arrivals   Count = "arrivals"
+	Standing   Count = "standing" // those of Devices that no storm cuts off
 	Edits      Count = "edits"
 	Reads      Count = "reads"
 	CheckIns   Count = "check_ins"
@@ -29,6 +30,8 @@ const (
 	Wrong Count = "wrong_answers"
 	// Behind counts the devices that were online at the end, and still lacked what they had missed when they came.
 	Behind Count = "behind_at_end"
+	// Unstored counts those that had returned with an edit for a peer that is away, which no mailbox had confirmed by then.
+	Unstored Count = "unstored_at_end"
 	// Exhausted counts the dials that failed for the lab's own want of descriptors or ports.
 	Exhausted Count = "out_of_sockets"
 )
@@ -42,6 +45,9 @@ type Tally struct {
 	// Late is how late the devices' timers ran. ToCurrent is from when an arrival was due until the device had what it had missed.
 	Late      gauge.Histogram `json:"late"`
 	ToCurrent gauge.Histogram `json:"to_current"`
+	// ToCurrentNoUDP is that for the devices without UDP. ToStored is from a return with an edit until a mailbox has confirmed its deposit.
+	ToCurrentNoUDP gauge.Histogram `json:"to_current_without_udp"`
+	ToStored       gauge.Histogram `json:"to_stored"`
 	// Examples describes the first of the wrong answers.
 	Examples []string `json:"examples,omitempty"`
 }
@@ -56,5 +62,7 @@ func (t *Tally) Add(other *Tally) {
 	}
 	t.Late.Merge(other.Late)
 	t.ToCurrent.Merge(other.ToCurrent)
+	t.ToCurrentNoUDP.Merge(other.ToCurrentNoUDP)
+	t.ToStored.Merge(other.ToStored)
 	t.Examples = append(t.Examples, other.Examples[:min(len(other.Examples), maxExamples-len(t.Examples))]...)
 }

@@ -21,7 +21,8 @@
 //     told that its network is back, and a share `with_edit` bring an edit. The first of each vault stays to make an
 //     edit, and is then away until the run settles.
 //   - `light`, `share`: further `vaults` of light devices, with their `edits_per_second`; and what part of a larger
-//     event the workload is.
+//     event the workload is. No storm cuts off their `standing_vaults`, in which the share `standing_online` of the
+//     devices are online throughout, and the rest asleep.
 //   - `direct_fraction`: the share of a vault's pairs of devices that may talk directly.
 //   - `links`: classes of device, each with its `fraction` of the fleet. All of such a device's connections to servers
 //     share one link, with a `round_trip` and a rate in kbit/s: `kbit`, and `up_kbit` if uploads differ. No rate means

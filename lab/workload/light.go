@@ -18,7 +18,28 @@ type Light struct {
 	EditsPerSecond float64 `json:"edits_per_second,omitempty"`
 	// OffRelays is the share of vaults whose relays are left out of the run. They load only the mailboxes, at a fraction of the cost.
 	OffRelays float64 `json:"off_relays,omitempty"`
+	// StandingVaults are further ones, which no storm cuts off. The share StandingOnline of their devices have long been online,
+	// and stay so. The rest sleep throughout.
+	StandingVaults int     `json:"standing_vaults,omitempty"`
+	StandingOnline float64 `json:"standing_online,omitempty"`
 }
+
+// firstStanding is the number of the first standing vault. Each is thus the same, however many others a workload has.
+const firstStanding = 1 << 30
+
+// All counts the vaults of both kinds.
+func (l Light) All() int { return l.Vaults + l.StandingVaults }
+
+// Number returns that of the ith of all vaults.
+func (l Light) Number(i int) int {
+	if i < l.Vaults {
+		return i
+	}
+	return firstStanding + i - l.Vaults
+}
+
+// IsStanding reports whether a number is that of a standing vault.
+func IsStanding(vault int) bool { return vault >= firstStanding }
 
 // LightDevice is the plan for one.
 type LightDevice struct {
@@ -37,10 +58,12 @@ type LightEdit struct {
 
 func (w *Workload) validateLight(p *problems) {
 	l := w.Light
-	p.need(l.Vaults >= 0 && float64(l.Vaults)*w.MeanVault() <= maxLight, "light.vaults must be at least 0, with at most %d devices in all", maxLight)
+	p.need(min(l.Vaults, l.StandingVaults) >= 0 && (float64(l.Vaults)+float64(l.StandingVaults))*w.MeanVault() <= maxLight,
+		"light.vaults and light.standing_vaults must be at least 0, with at most %d devices in all", maxLight)
 	p.need(l.EditsPerSecond >= 0 && l.EditsPerSecond*w.Duration.D().Seconds() <= maxSteps,
 		"light.edits_per_second must be at least 0, with at most %d edits in all", maxSteps)
 	p.fraction("light.off_relays", l.OffRelays)
+	p.fraction("light.standing_online", l.StandingOnline)
 	p.fraction("no_udp", w.NoUDP)
 	p.fraction("share", w.Share)
 }
@@ -64,7 +87,13 @@ func (w *Workload) LightVault(vault int) []LightDevice {
 	devices := make([]LightDevice, w.drawVaultSize(r))
 	for i := range devices {
 		d := &devices[i]
-		if d.NoUDP = r.Float64() < w.NoUDP; r.Float64() >= w.Presence.AlwaysOn && w.Presence.sleeps() {
+		if d.NoUDP = r.Float64() < w.NoUDP; IsStanding(vault) {
+			if r.Float64() >= w.Light.StandingOnline {
+				d.Away = []Span{{0, Never}}
+			}
+			continue
+		}
+		if r.Float64() >= w.Presence.AlwaysOn && w.Presence.sleeps() {
 			d.Away = w.Presence.draw(r, w.Duration.D(), i, len(devices))
 		}
 		if w.Storm == nil {
@@ -96,7 +125,7 @@ func (w *Workload) LightEdits() iter.Seq[LightEdit] {
 	return func(yield func(LightEdit) bool) {
 		r, vaults := w.random("light edits", 0), zipf{s: w.Edits.VaultZipf}
 		for due := range evenly(w.Light.EditsPerSecond, w.Duration) {
-			if w.Light.Vaults == 0 || !yield(LightEdit{due, vaults.draw(r, w.Light.Vaults), max(1, w.RecordBytes.draw(r))}) {
+			if w.Light.All() == 0 || !yield(LightEdit{due, w.Light.Number(vaults.draw(r, w.Light.All())), max(1, w.RecordBytes.draw(r))}) {
 				return
 			}
 		}

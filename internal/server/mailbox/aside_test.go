@@ -32,8 +32,8 @@ func TestADamagedStoreOnItsOwnDiskIsReplacedThere(t *testing.T) {
 		t.Run(kind, func(t *testing.T) {
 			c := Config{Dir: t.TempDir(), Key: serverKey, CloseWithin: time.Minute}
 			place := filepath.Join(c.Dir, StoreDir)
-			if c.fs = (roomyDisk{vfs.Default, place}); kind == "link" {
-				place, c.fs = t.TempDir(), roomyDisk{FS: vfs.Default}
+			if c.FS = (roomyDisk{vfs.Default, place}); kind == "link" {
+				place, c.FS = t.TempDir(), roomyDisk{FS: vfs.Default}
 				if err := os.Symlink(place, filepath.Join(c.Dir, StoreDir)); err != nil {
 					t.Skip(err)
 				}
@@ -63,10 +63,10 @@ func TestADamagedStoreOnItsOwnDiskIsReplacedThere(t *testing.T) {
 
 func TestHealingTouchesOnlyTheStoresOwnFiles(t *testing.T) {
 	for _, mounted := range []bool{true, false} {
-		c := Config{Dir: t.TempDir(), Key: serverKey, CloseWithin: time.Minute, fs: roomyDisk{FS: vfs.Default}}
+		c := Config{Dir: t.TempDir(), Key: serverKey, CloseWithin: time.Minute, FS: roomyDisk{FS: vfs.Default}}
 		place := filepath.Join(c.Dir, StoreDir)
 		if mounted {
-			c.fs = roomyDisk{vfs.Default, place}
+			c.FS = roomyDisk{vfs.Default, place}
 		}
 		must(t, os.MkdirAll(filepath.Join(place, "damaged"), 0o700))
 		others := []string{"operators.tar", "server.log", "damaged/photo.jpg"}

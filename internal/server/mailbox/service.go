@@ -63,7 +63,7 @@ type Config struct {
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 
-	fs vfs.FS
+	FS vfs.FS // for tests and the lab, in place of the system's
 }
 
 // Service is a mailbox on disk. It implements server.Handler.
@@ -137,7 +137,7 @@ func newService(c Config) *Service {
 	if c.Now == nil {
 		c.Now = time.Now
 	}
-	disk, dir := &patientFS{FS: cmp.Or(c.fs, vfs.Default)}, filepath.Join(c.Dir, StoreDir)
+	disk, dir := &patientFS{FS: cmp.Or(c.FS, vfs.Default)}, filepath.Join(c.Dir, StoreDir)
 	s := &Service{
 		config:  c,
 		dir:     dir,

@@ -72,7 +72,7 @@ func (f testFile) SyncData() error {
 
 func tryOpen(t *testing.T, disk vfs.FS, c Config) (*Service, error) {
 	t.Helper()
-	c.Dir, c.Key, c.fs = "/mailbox", serverKey, disk
+	c.Dir, c.Key, c.FS = "/mailbox", serverKey, disk
 	must(t, disk.MkdirAll(c.Dir, 0o700))
 	root, err := disk.OpenDir("/")
 	must(t, err)

@@ -112,16 +112,21 @@ func (o *serveFlags) addShared(f *pflag.FlagSet) {
 	limitFlags(f, &o.Options)
 }
 
+// TuneProcess sets the collector's pace for a process that runs a server.
+// Most of a mailbox's heap is leases and its cache, which the default would double. See journal/datagrams.md.
+func TuneProcess(role wire.Role) {
+	if role == wire.Mailbox && os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(50)
+	}
+}
+
 // begin sets up the process and its logger, and returns a context that ends when the command is to stop.
 func (o *serveFlags) begin(cmd *cobra.Command) (context.Context, context.CancelFunc) {
 	o.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 	if o.logJSON {
 		o.Logger = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), nil))
 	}
-	// Most of a mailbox's heap is leases and its cache, which the collector's default would double. See journal/datagrams.md.
-	if o.Role == wire.Mailbox && os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(50)
-	}
+	TuneProcess(o.Role)
 	ctx, stop := untilSignal(cmd.Context())
 	if o.untilStdin {
 		go func() {

@@ -63,17 +63,12 @@ func (m *Map) Choose(c Conditions) (want []Choice, reach Reach) {
 	want = make([]Choice, 0, len(m.Routes))
 	for _, p := range m.places {
 		standby := c.Standby && (p.mayBeHere == nil || m.anyPeer(p.mayBeHere))
-		choose := func(ranked []int, count int, depth uint8) (reach uint8) {
-			want, reach = c.choose(want, ranked, count, depth, standby)
-			return reach
+		choose := func(ranked []int, count int, depth uint8) {
+			want, _ = c.choose(want, ranked, count, depth, standby)
 		}
 		switch {
 		case p.mayBeHere == nil:
-			if c.NoRelays {
-				c.Follow = c.Follow.Max(Reach{Mailboxes: mailboxCount + 1})
-			}
-			reach.Relays = choose(p.relays, relayCount, c.Follow.Relays)
-			reach.Mailboxes = choose(p.mailboxes, mailboxCount, c.Follow.Mailboxes)
+			want, reach = c.ChooseCurrent(want, p.relays, p.mailboxes)
 		case m.anyPeer(p.mayBeHere) || m.readsAbandoned(p):
 			choose(p.relays, relayCount, m.reachAt(p).Relays)
 			choose(p.mailboxes, mailboxCount, m.reachAt(p).Mailboxes)
@@ -118,6 +113,17 @@ func (m *Map) Choose(c Conditions) (want []Choice, reach Reach) {
 			}
 		}
 	}
+	return want, reach
+}
+
+// ChooseCurrent adds to want the routes of the place where the vault meets now, which are given by rank.
+func (c *Conditions) ChooseCurrent(want []Choice, relays, mailboxes []int) (_ []Choice, reach Reach) {
+	follow := c.Follow
+	if c.NoRelays {
+		follow = follow.Max(Reach{Mailboxes: mailboxCount + 1})
+	}
+	want, reach.Relays = c.choose(want, relays, relayCount, follow.Relays, c.Standby)
+	want, reach.Mailboxes = c.choose(want, mailboxes, mailboxCount, follow.Mailboxes, c.Standby)
 	return want, reach
 }
 

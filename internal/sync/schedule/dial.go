@@ -29,9 +29,6 @@ type dialler struct {
 	outage
 }
 
-// crowdFor leaves a stand-in time to keep the promise of 30 seconds, if the server that works is a liar.
-const crowdFor = 25 * time.Second
-
 // outage is what a device knows of outages since it last went online. When one ends every device returns
 // at once, so each opens as few paths as it can, one at a time.
 type outage struct {
@@ -75,7 +72,7 @@ func (dl *dialler) noteReturn(l *link.Link) {
 		}
 	}
 	if total {
-		dl.ramp, dl.crowdUntil = ramp.Begin(s.clock.Now, s.replica.Vault()[1]), s.clock.Now+crowdFor
+		dl.ramp, dl.crowdUntil = ramp.Begin(s.clock.Now, s.replica.Vault()[1]), s.clock.Now+tuning.CrowdFor
 	}
 	dl.trustUntil, dl.standingBy = s.clock.Now+tuning.RoundLimit, false
 }

@@ -80,7 +80,7 @@ func (s *Scheduler) openLink(l *link.Link, roundTrip time.Duration) {
 	s.lose(l)
 	alone := !s.links.Any(func(o *link.Link) bool { return o.Open && o.Role != wire.Direct })
 	if alone && l.Failing && s.clock.Throttle(&s.round.reopenedAt, tuning.RoundLimit) {
-		s.round.newRound = true
+		s.round.newRound, s.round.reopened = true, true
 	}
 	l.Open, l.RTT, l.FirstDial, l.LateDial, l.Shown, l.Leased = true, roundTrip, false, false, false, false
 	if l.LeastTrip, l.Remembered = 0, false; roundTrip != 0 {

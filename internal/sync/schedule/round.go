@@ -27,6 +27,7 @@ type round struct {
 	glanced      bool          // a mailbox has answered since the replica was last told that they all had
 	awaited      []*link.Link  // the mailboxes that get the longer wait, since only they can have a large deposit
 	reopenedAt   time.Duration // when an outage last ended
+	reopened     bool          // since this round began, perhaps within one tick of the clock
 	mustering    *mustering    // nil unless the device is waiting for its peers since
 	mustered     bool          // in this round
 	advancedAt   time.Duration // when what this device holds last changed
@@ -52,10 +53,10 @@ func (rd *round) startRound() {
 	s := rd.s
 	s.replica.Statements.Outdate()
 	s.replica.RequestUpkeep()
-	if rd.reopenedAt > rd.roundAt && rd.mustering == nil {
+	if rd.reopened && rd.mustering == nil {
 		rd.mustering = newMustering(s)
 	}
-	rd.mustered = rd.mustering != nil
+	rd.mustered, rd.reopened = rd.mustering != nil, false
 	rd.newRound, rd.roundOver, rd.roundAt, rd.roundCounter = false, false, s.clock.Now, s.replica.Rollback.Counter()+1
 	s.speaker.greeting, s.uploads.Attached, rd.awaited = greeting{}, nil, nil
 	s.boxes.ownWaits = s.boxes.ownWaits || s.replica.Acks.LocalOnly() > 0 // Edits that were made offline have had no push.

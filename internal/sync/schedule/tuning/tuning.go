@@ -136,6 +136,9 @@ const (
 	HedgeTrips = 5
 	// After a muster, word for the peers that have not come waits for up to LongestHush.
 	LongestHush = 20 * time.Second
+	// For CrowdFor after an outage, a server that fails is taken to be crowded. That leaves a stand-in time to keep
+	// the promise of 30 seconds, if the one that works is a liar.
+	CrowdFor = 25 * time.Second
 	// SweepFor is how long every rank stays in use.
 	SweepFor = 30 * time.Second
 	// A direct link to a peer is sought once the servers have had SeekAfter.

@@ -1,0 +1,278 @@
+package light
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/sync/courier"
+	"keystead.example/keystead/internal/sync/ramp"
+	"keystead.example/keystead/internal/sync/routes"
+	"keystead.example/keystead/internal/sync/schedule/clock"
+	"keystead.example/keystead/internal/sync/schedule/tuning"
+)
+
+// dialler stands in for the scheduler's. The choice of ranks and the ramp are the product's own.
+type dialler struct {
+	ramp                               ramp.Ramp
+	trustUntil, crowdUntil, searchEnds time.Duration
+	retrusted                          [wire.Direct]time.Duration // when an outage last ended, by role
+	relaysLost                         time.Duration
+	search, reach                      routes.Reach
+	asksDeadAt                         time.Duration
+	standingBy                         bool
+
+	// The choice stands until chooseAt, or until what it rests on has changed.
+	chosen   bool
+	chooseAt time.Duration
+}
+
+// choice is what a path is wanted for.
+type choice struct {
+	wanted, held, spare, standby, released bool
+	rank                                   int
+	since                                  time.Duration // when it was last wanted or unwanted
+}
+
+func (p *path) works() bool { return p.welcomed && !p.failing }
+
+// unproved reports whether a usual server has yet to do its job.
+func (p *path) unproved() bool {
+	return p.wanted && !p.spare && (!p.works() || p.Role == wire.Mailbox && !p.answered)
+}
+
+func (d *device) roleWorks(role wire.Role) bool { return d.anyPath(role, (*path).works) }
+
+func (d *device) relayOpen() bool {
+	return d.anyPath(wire.Relay, func(p *path) bool { return p.open && !p.leased })
+}
+
+func (d *device) relayHoped() bool {
+	return d.anyPath(wire.Relay, func(p *path) bool { return p.wanted && !p.failing })
+}
+
+// endCut begins a visit as a device stands when it is told that its network is back: it has been trying every rank.
+func (d *device) endCut() {
+	for i := range d.paths {
+		p := &d.paths[i]
+		if p.wanted, p.failing, p.since = true, true, d.roundAt; p.server == ideal {
+			d.openIdeal(p)
+		}
+	}
+	d.standingBy = true
+	d.beginMuster()
+}
+
+func (d *device) opening(p *path, trip time.Duration, leased bool) {
+	if !p.wanted {
+		return
+	}
+	d.lose(p)
+	p.open, p.leased, p.rtt = true, leased, trip
+	if !d.vault.standing || d.clock.Now > d.settledBy {
+		d.visitPath(p)
+	} else {
+		p.answered = true
+	}
+}
+
+// visitPath asks an open path for news.
+func (d *device) visitPath(p *path) {
+	p.greets, p.mustRead = true, true
+	d.clock.Sooner(&p.readAt, 0)
+}
+
+func (d *device) up(p *path) {
+	if !p.open {
+		return
+	}
+	welcomed := func(p *path) bool { return p.welcomed }
+	if p.failing && !d.anyPath(p.Role, welcomed) && d.clock.Throttle(&d.retrusted[p.Role], 2*tuning.SweepFor) {
+		d.noteReturn(p.Role, !d.anyPath(wire.Relay, welcomed) && !d.anyPath(wire.Mailbox, welcomed))
+	}
+	p.welcomed, p.failing, p.review, d.chosen = true, p.failing && p.Role == wire.Mailbox, true, false
+}
+
+// noteReturn trusts the usual servers again after an outage, of one role or a total one.
+func (d *device) noteReturn(role wire.Role, total bool) {
+	d.endOutage()
+	for i := range d.paths {
+		if p := &d.paths[i]; total || p.Role == role {
+			p.failing, p.released = false, p.released && !total
+		}
+	}
+	if total {
+		d.ramp, d.crowdUntil = ramp.Begin(d.clock.Now, d.vault.secret[1]), d.clock.Now+tuning.CrowdFor
+	}
+	d.trustUntil, d.standingBy = d.clock.Now+tuning.RoundLimit, false
+}
+
+func (d *device) down(p *path) {
+	if p.request != nil && p.wanted {
+		d.crowd.count(Unanswered)
+	}
+	p.failing = p.wanted
+	d.lose(p)
+}
+
+// drop gives up on a server, so that another stands in.
+func (d *device) drop(p *path) {
+	d.courier.Drop(p.Path)
+	p.failing = true
+	d.lose(p)
+}
+
+// lose forgets all that depended on a path being open.
+func (d *device) lose(p *path) {
+	p.open, p.welcomed, p.greets, p.rtt, p.hushedUntil, p.box, d.chosen = false, false, false, 0, 0, box{}, false
+}
+
+// endTrust tries every rank of a role whose usual servers have not done their job since the outage.
+func (d *device) endTrust() {
+	var extra time.Duration
+	if d.crowded() {
+		extra = tuning.CallSilent
+	} else if d.slow() || d.crowdUntil > d.clock.Now && d.roleWorks(wire.Relay) && d.roleWorks(wire.Mailbox) {
+		extra = tuning.RoundLimit
+	}
+	if !d.due(d.trustUntil) || !d.due(d.trustUntil+extra) {
+		return
+	}
+	depth := func(role wire.Role) uint8 {
+		if d.anyPath(role, (*path).unproved) {
+			return math.MaxUint8
+		}
+		return 0
+	}
+	d.trustUntil = 0
+	if search := (routes.Reach{Relays: depth(wire.Relay), Mailboxes: depth(wire.Mailbox)}); search != (routes.Reach{}) && !d.allAnswered() {
+		d.ramp, d.search, d.searchEnds = ramp.Ramp{}, search, d.clock.Now+tuning.SweepFor
+	}
+}
+
+// startStandby opens the further ranks when the round has had its time, or sooner if it lacks a peer.
+func (d *device) startStandby() {
+	if d.standingBy || len(d.peers) == 1 || !d.ramp.Over() || d.trustUntil != 0 {
+		return
+	}
+	lacks := !d.allAnswered() && (d.anyPeer(isAway) || d.due(d.roundAt+tuning.HedgeAfter))
+	d.standingBy = (lacks || d.due(d.roundAt+tuning.RoundLimit)) && (!d.crowded() || d.due(d.lateAt+tuning.CalmAfter))
+}
+
+func (d *device) conditions() routes.Conditions {
+	c := routes.Conditions{Health: make([]routes.Health, len(d.paths)), Follow: d.search, Standby: d.standingBy}
+	c.Slow = d.patience() > tuning.LiveFor || d.slow() && d.strained() || d.crowdUntil != 0 && !d.due(d.crowdUntil)
+	for i := range d.paths {
+		p := &d.paths[i]
+		c.Health[i] = routes.Health{Open: p.welcomed && !d.outruns(p), Failing: p.failing}
+	}
+	for i := range d.peers {
+		c.Follow = c.Follow.Max(routes.ParseReach(d.peers[i].reach))
+	}
+	if d.roleWorks(wire.Relay) || !d.anyPath(wire.Relay, func(p *path) bool { return p.failing }) {
+		d.relaysLost = 0
+	} else {
+		d.relaysLost = cmp.Or(d.relaysLost, d.clock.Now)
+	}
+	c.NoRelays = d.due(clock.After(d.relaysLost, tuning.SpareWait+tuning.Stagger*time.Duration(d.vault.secret[0])/256))
+	return c
+}
+
+// outruns reports whether a spare path is up before a usual one only because it needs no handshake.
+func (d *device) outruns(p *path) bool {
+	unused := p.standby || p.spare && p.Role == wire.Relay && !p.held && d.trustUntil != 0
+	return unused && p.leased && d.anyPath(p.Role, func(o *path) bool { return o.wanted && !o.spare && !o.welcomed && !o.failing })
+}
+
+// choosePaths tells the courier which paths to keep open.
+func (d *device) choosePaths() {
+	if d.chosen && d.ramp.Over() && !d.due(d.chooseAt) {
+		return
+	}
+	wakeAt := d.clock.WakeAt
+	d.clock.WakeAt = d.clock.Now + time.Hour
+	if d.passed(&d.searchEnds) {
+		d.search = routes.Reach{}
+	}
+	d.endTrust()
+	d.startStandby()
+	conditions := d.conditions()
+	choices, reach := conditions.ChooseCurrent(nil, d.vault.relays, d.vault.mailboxes)
+	if reach != d.reach && (d.muster == nil || d.ramp.Over()) {
+		d.stateReach(reach)
+	}
+	d.want(d.inTurn(choices))
+	d.chosen, d.chooseAt, d.clock.WakeAt = true, d.clock.WakeAt, min(d.clock.WakeAt, wakeAt)
+}
+
+// inTurn returns those of the choices whose turn has come after an outage.
+func (d *device) inTurn(choices []routes.Choice) []routes.Choice {
+	if d.ramp.Over() {
+		return choices
+	}
+	waits := func(c routes.Choice) bool { return !d.paths[c.Route].released && !d.paths[c.Route].open }
+	slices.SortStableFunc(choices, func(a, b routes.Choice) int { return a.Rank - b.Rank })
+	turns := make([]ramp.Path, len(choices))
+	for i, c := range choices {
+		p := &d.paths[c.Route]
+		turns[i] = ramp.Path{Relay: p.Role == wire.Relay, Waits: waits(c), Working: p.released && !p.failing && (!p.welcomed || p.Role == wire.Mailbox && !p.answered)}
+	}
+	d.ramp.Open(turns, ramp.Facts{
+		Now: d.clock.Now, Patience: d.patience(), Slow: d.slow(), Crowded: d.crowded(), Mustering: d.muster != nil,
+		Fetching: d.fetching(), Relayed: d.anyPath(wire.Relay, func(p *path) bool { return p.works() && !p.leased }),
+		Met: d.heard != 0, Unheard: !d.allAnswered(), Pressed: d.anyPeer(isAway), Missing: d.anyPeer(func(p *peer) bool { return p.presence != here }), Behind: d.behind(),
+	})
+	for _, at := range d.ramp.Deadlines(d.patience()) {
+		d.due(at)
+	}
+	for i, c := range choices {
+		d.paths[c.Route].released = d.paths[c.Route].released || waits(c) && !turns[i].Waits
+	}
+	return slices.DeleteFunc(choices, waits)
+}
+
+func (d *device) want(choices []routes.Choice) {
+	wants := make([]courier.Want, 0, len(choices))
+	for i := range d.paths {
+		p := &d.paths[i]
+		at := slices.IndexFunc(choices, func(c routes.Choice) bool { return c.Route == i })
+		if wanted := at >= 0; wanted != p.wanted {
+			p.wanted, p.since, p.failing = wanted, d.clock.Now, false
+			if d.lose(p); wanted && p.server == ideal {
+				d.openIdeal(p)
+			}
+		}
+		if !p.wanted || p.server == ideal {
+			p.held = p.wanted
+			continue
+		}
+		c := choices[at]
+		if p.spare, p.standby = c.Spare, p.standby || c.Standby; d.seemsAlive(p) {
+			continue
+		}
+		if p.standby && !c.Standby && p.open {
+			d.visitPath(p)
+		}
+		p.rank, p.standby = c.Rank, c.Standby
+		probes := p.spare && (p.failing || !p.held && (d.muster != nil || d.outruns(p)))
+		p.held = !p.standby && (p.Role == wire.Relay && !probes || len(d.vault.relays) == 0)
+		want := courier.Want{Path: p.Path}
+		if p.held {
+			want.Use = courier.Hold
+		}
+		wants = append(wants, want)
+	}
+	d.courier.Want(wants)
+}
+
+// seemsAlive reports whether a path is to one of a list's dead mailboxes, and the device has yet to find that out.
+// It had a lease there until the start, which nothing in the run can give it.
+func (d *device) seemsAlive(p *path) bool {
+	if p.server != d.crowd.Relays+1 || d.asksDeadAt == 0 || d.due(d.asksDeadAt) {
+		return false
+	}
+	p.open, p.leased, p.welcomed, p.answered = true, true, true, true
+	return true
+}

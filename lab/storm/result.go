@@ -1,0 +1,128 @@
+package storm
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"keystead.example/keystead/internal/server/servercmd"
+	"keystead.example/keystead/internal/host/sleep"
+	"keystead.example/keystead/lab/gauge"
+	"keystead.example/keystead/lab/light"
+)
+
+// result is what one load showed. Waits are in seconds, at the median, p99 and most. One that had not ended counts until the end.
+type result struct {
+	Load     float64 `json:"load"`
+	Cores    int     `json:"cores"`
+	Standing float64 `json:"standing"`
+	NoUDP    float64 `json:"no_udp"`
+	Fault    string  `json:"fault,omitempty"`
+	// Holds says that all were current within 5 s at p99, and 30 s at most.
+	Holds        bool       `json:"holds"`
+	Current      [3]float64 `json:"return_to_current_s"`
+	CurrentNoUDP [3]float64 `json:"without_udp_s"`
+	Stored       [3]float64 `json:"return_to_stored_s"`
+
+	// Of the mailbox, from the first return. The time for each includes the standing load's.
+	CPU         float64   `json:"cpu_s"`
+	EachReturn  float64   `json:"ms_for_each_return"`
+	CoresUsed   []float64 `json:"cores_by_2_s"`
+	Connections int       `json:"peak_connections"`
+	Leases      int       `json:"peak_leases"`
+	RSS         int       `json:"peak_rss_mib"`
+
+	// Late is how late the devices' timers ran at p99. Over 50 ms, their processors have spread the load out.
+	Late      float64             `json:"timers_late_ms"`
+	DeviceCPU float64             `json:"devices_cpu_s"`
+	Counts    map[light.Count]int `json:"counts"`
+
+	examples []string
+}
+
+func round(x float64) float64 { return math.Round(x*100) / 100 }
+
+func waits(h gauge.Histogram) [3]float64 {
+	return [3]float64{round(h.Bound(0.5) / 1000), round(h.Bound(0.99) / 1000), round(h.Bound(1) / 1000)}
+}
+
+func (r *result) take(t *light.Tally) {
+	r.Current, r.CurrentNoUDP, r.Stored = waits(t.ToCurrent), waits(t.ToCurrentNoUDP), waits(t.ToStored)
+	r.Holds = r.Current[1] <= 5 && r.Current[2] <= 30 && t.Counts[light.Behind] == 0
+	r.EachReturn = round(1000 * r.CPU / float64(max(1, t.Counts[light.Devices]-t.Counts[light.Standing])))
+	r.Late, r.Counts, r.examples = round(t.Late.Bound(0.99)), t.Counts, t.Examples
+}
+
+// watch measures the processes until the run is over.
+func (r *run) watch(ctx context.Context, start time.Time, found *result) error {
+	const every = 2 * time.Second
+	first, err := stat(r.mailbox.PID())
+	last, devices := first, r.devicesCPU()
+	for at := every; err == nil && at <= r.Length; at += every {
+		var now procfs.ProcStat
+		if err = sleep.For(ctx, time.Until(start.Add(at-every/20))); err == nil {
+			now, err = stat(r.mailbox.PID())
+		}
+		found.CoresUsed = append(found.CoresUsed, math.Round(10*(now.CPUTime()-last.CPUTime())/every.Seconds())/10)
+		last, found.DeviceCPU, found.RSS = now, round(r.devicesCPU()-devices), max(found.RSS, now.ResidentMemory()>>20)
+		// A mailbox that is out of descriptors, or far behind, may not answer.
+		if metrics, failed := r.scrape(ctx, every/2); failed == nil {
+			found.Connections, found.Leases = max(found.Connections, metric(metrics, "connections")), max(found.Leases, metric(metrics, "leases"))
+			err = errors.Join(err, os.WriteFile(filepath.Join(r.Dir, "metrics.txt"), metrics, 0o600))
+		}
+	}
+	found.CPU = round(last.CPUTime() - first.CPUTime())
+	return err
+}
+
+func stat(pid int) (procfs.ProcStat, error) {
+	p, err := procfs.NewProc(pid)
+	if err != nil {
+		return procfs.ProcStat{}, fmt.Errorf("a process of the run has ended: %w", err)
+	}
+	return p.Stat()
+}
+
+func (r *run) devicesCPU() (seconds float64) {
+	for _, p := range r.devices {
+		s, _ := stat(p.PID()) // One that has ended fails the run when its tally is due.
+		seconds += s.CPUTime()
+	}
+	return seconds
+}
+
+func (r *run) scrape(ctx context.Context, within time.Duration) ([]byte, error) {
+	ctx, stop := context.WithTimeout(ctx, within)
+	defer stop()
+	addr, err := os.ReadFile(filepath.Join(r.runDir(), servercmd.MetricsFile))
+	if err != nil {
+		return nil, err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+strings.TrimSpace(string(addr))+"/metrics", nil)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer reply.Body.Close()
+	return io.ReadAll(reply.Body)
+}
+
+func metric(metrics []byte, name string) int {
+	_, rest, _ := strings.Cut(string(metrics), "\nkeystead_server_"+name+" ")
+	text, _, _ := strings.Cut(rest, "\n")
+	value, _ := strconv.ParseFloat(text, 64) // 0 if it is missing
+	return int(value)
+}
