@@ -24,7 +24,7 @@ The script follows a trace of 120 real devices, returning within 10 s. These are
 | Real | 20.9 | 6.3 | 3.5 | 55 |
 | Light | 15.3 | 5.8 | 2.6 | 50 |
 
-So light devices are **up to a quarter lighter**. They leave out the dials by which peers meet at a mailbox, and some reads after notices.
+So light devices were **up to a quarter lighter**, until [they shared more of the product](the-storm-rig.md). They leave out the dials by which peers meet at a mailbox, and some reads after notices.
 
 **Roofline.** We first reckoned 2 ms for a device and its servers, which would have fitted the whole storm on 32 cores. The trace made it 6, and the first run 14: a handshake costs about
 0.6 ms at the client, and on a virtual machine each datagram that wakes a process costs more than its cryptography. Hence the shares.

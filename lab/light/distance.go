@@ -114,5 +114,5 @@ func (farConn) SetWriteDeadline(time.Time) error { return nil }
 
 func (c farConn) Close() error {
 	c.line.after(c.trip, func() { _ = c.Conn.Close() })
-	return c.Conn.SetReadDeadline(time.Unix(1, 0))
+	return c.SetReadDeadline(time.Unix(1, 0))
 }

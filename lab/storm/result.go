@@ -15,8 +15,8 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"keystead.example/keystead/internal/server/servercmd"
 	"keystead.example/keystead/internal/host/sleep"
+	"keystead.example/keystead/internal/server/servercmd"
 	"keystead.example/keystead/lab/gauge"
 	"keystead.example/keystead/lab/light"
 )

@@ -12,8 +12,8 @@ import (
 	"slices"
 	"time"
 
-	"keystead.example/keystead/internal/server"
 	"keystead.example/keystead/internal/host/sleep"
+	"keystead.example/keystead/internal/server"
 	"keystead.example/keystead/lab/child"
 	"keystead.example/keystead/lab/light"
 )

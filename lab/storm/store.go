@@ -75,7 +75,7 @@ func (o *options) copyStore(f *light.Fleet) error {
 			return os.Link(from, to)
 		}
 		data, err := os.ReadFile(from)
-		return errors.Join(err, os.WriteFile(to, data, 0o600)) //nolint:gosec // Both folders are the run's own.
+		return errors.Join(err, os.WriteFile(to, data, 0o600))
 	})
 	return errors.Join(err, f.SeedTickets(realMailbox, o.runDir()))
 }
