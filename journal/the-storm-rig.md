@@ -45,7 +45,7 @@ It leaves out the relays' cost, liars, and vaults whose six mailboxes are all de
 ## The baseline
 
 The product as it was, on one core, with the devices on three. One run each. Waits are from return to current, at p99 and worst, in seconds. The open-file limit allowed 18,850 connections.
-The machine's other 28 cores were overloaded throughout, and a mailbox that had more than it could do got only 0.5 to 0.9 of its core. So these are worse than a quiet machine would give, and late timers spread the load.
+Other work shared the machine, and at times those cores: a mailbox that had more than it could do got only 0.5 to 0.9 of its core. So these are worse than a quiet machine would give, and late timers spread the load.
 
 | Load | Without UDP | | Waits | Stored, p99 | Connections | Timers late, p99 |
 |---|---|---|---|---|--:|---|
@@ -56,6 +56,7 @@ The machine's other 28 cores were overloaded throughout, and a mailbox that had 
 | 0.5 | 2% | slow disk | 5.4; 16.8 | 20.0 | 6,082 | 1.4 |
 | 0.5 | 2% | full disk | 14.7; over 40 | 34 | 6,108 | 2.5 |
 | 0.5 | 2% | cold restart | 34; over 40 | over 40 | 15,248 | 14.7 |
+| 0.5 | 2% | lost tickets | over 40 at p99 | over 40 | the limit | 18 |
 | 1 | 2% | | 31; over 40 | over 40 | 13,664 | 12.4 |
 
 That the slow disk did better than no fault shows the noise. Two things stand above it. With 30% lacking UDP, connections run out near load 0.2.

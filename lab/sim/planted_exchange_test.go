@@ -31,7 +31,7 @@ var rules = []struct{ scenario, file, old, new string }{
 	{"another-takes-over-calling", "sync/schedule/call.go", "s.clock.Now + tuning.AwayGap + tuning.CallSlack\n", "s.clock.Now + tuning.Beacon\n"},
 	{"both-relays-silent", "sync/schedule/call.go", "		cl.repeatByMailbox(lost)\n", ""},
 	{"crowded-mailbox-gets-no-stand-in", "sync/schedule/dial.go", "c.Slow || dl.crowdUntil > s.clock.Now", "c.Slow"},
-	{"crowded-mailbox-gets-no-stand-in", "sync/schedule/dial.go", "crowdFor = 25 * time.Second", "crowdFor = time.Minute"},
+	{"crowded-mailbox-gets-no-stand-in", "sync/schedule/tuning/tuning.go", "CrowdFor = 25 * time.Second", "CrowdFor = time.Minute"},
 	{"split-at-a-new-address", "sync/schedule/deposit.go", "		dp.showNewSlots()\n", ""},
 	{"removed-after-a-reply-in-turns", "sync/exchange/deposit.go", " || slices.Contains(memory.RepliedTo, m.LinkDH)", ""},
 	{"unanswered-reads", "sync/exchange/mailbox.go", "	b.releaseAwaited()\n", ""},
