@@ -1246,3 +1246,15 @@ These have had no second reader.
 |---|---|---|
 | `TestAFalseKeepThatARestoredDeviceTakesIsInDoubtEverywhere` | Replaced by `TestARestoredDeviceAndANewcomerRefuseAKeepWithoutProof`. Its check of the doubt moved to `TestAFalseKeepPastARenewalIsRefusedOrInDoubtEverywhere` | Its keep is now refused, as it wished |
 | `TestLockedThiefsJunkIsBoundedAndKeepsNobodyApart`, `TestKeepSignedInAdvanceKeepsNothing` | The stolen device has signed the removal that its keeps answer | Both need a false keep to be stored, and one for another's removal no longer is |
+
+## The page on a phone
+
+These have had no second reader. Each follows [a change of the page](page-on-a-phone.md), and none had failed for a fault.
+
+| Test | Change | Why |
+|---|---|---|
+| `TestBrowsingGivesOnePageOfAShelf` | Is `TestBrowsingGivesAWindowOnAShelf`, with twice the cases | The list goes by name, 80 rows at a time |
+| `getBackToTheListOnAPhone` | Is `goBackStepByStep` and `getBackFromAnErasedRecord` | Back undoes one step |
+| Steps that edit hidden notes, and `TestTheEditorSavesNoLineEndThatWasNotMeant` | Their record is a login | A bare note's editor uncovers it at once |
+| `TestAKeyActsOnTheRowThatHasTheFocus` | It watches `clipboard.write`, not `writeText` | The page now calls that |
+| `TestADialogActsOnlyOnWhatItShowed` | It waits for "The trash is empty" | The words changed |
