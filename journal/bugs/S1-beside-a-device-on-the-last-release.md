@@ -45,3 +45,13 @@ and now lets the device write a checkpoint that is due before it is locked.
 
 **Second reading.** A model that wrote none of this finds that it is not a limit, and has opened it again. The bytes are the same, but the product takes the unsafe side, a plain answer, and need not refuse every old edit. An upgraded device still has the held value, and could doubt just an earlier release's write of that same value to that field. Only the device that is not upgraded is beyond help.
 `TestAnUndoOfRelease040AppliesNoHeldValue` is back, and expected to fail. A fix will have to make its edit look like that release's.
+
+## Tried: holding the value again
+
+`lab/trials/hold-a-value-that-is-written-back.patch` lists a replaced held value as held once more while a plain write makes it current, so that its field is in doubt. The test's `undo` then shows one held value. It was not kept:
+
+- **Nothing ends the doubt.** A replaced value has no ID that `held discard` finds. If it had, a discard would leave the thief's password current, so it would need a new meaning: write back the value before.
+- **It doubts honest edits.** Two tests of the merge and a property test failed, with values that stayed held after they were accepted or copied. And an owner who takes a replaced held value back from the history does so with `set`, which writes the same bytes.
+
+A fix needs a mark in each edit of this release that sets such a value, so that only unmarked ones are doubted, and a command that ends the doubt either way. Edits of 0.5.0 to 0.7.0 would be doubted too, since nothing tells them from those of 0.4.0.
+Since the version gate, this takes an `undo` on 0.4.0 after a removal, and before that device's upgrade.

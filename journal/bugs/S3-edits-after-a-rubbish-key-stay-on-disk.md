@@ -9,7 +9,18 @@ Reads warn meanwhile, and say to run that.
 
 **Cause.** No checkpoint may cover an edit that applies and was not read. A checkpoint's set is closed under parents, so it also leaves out all that the author wrote later, and only what is in a set is erased.
 
-**A fix, not tried.** Keep the unreadable edit whole beside a checkpoint that covers its successors. That changes what a checkpoint stands for, and so the format.
+**Tried** (`lab/trials/unread-edits-inside-a-checkpoint.patch`). A checkpoint covers the unreadable edit and its successors, and lists the former in its header. A listed edit is not erased, and is merged as if it were outside the set.
+
+| Version | Result |
+|---|---|
+| Only that | The purged edit is erased. But a newcomer never gets the unreadable one, and does not warn: `TestAPurgeIsErasedOnceTheAuthorOfARubbishKeyIsRemoved` fails |
+| A listed edit that is not stored is also a hole | The newcomer fetches it. That test passes, and this bug's no longer shows it. No wider suite or sweep was run |
+
+It was not kept, because it would trade a small leak for a possible loss. By a reading, these are still wrong in it:
+
+- The code for holes is frozen, and takes each for one under an unusable base. After seven days it would give this one up with no mark in the next checkpoint, and so with no warning.
+- A later checkpoint by a device that can read the edit, beside one that lists it, must drop it from the merge. The trial merges it while any active one lists it.
+- The list has no bound, and the edit can be a part of a large one.
 
 **Considered, not built.** Cover the unreadable edit and list it as given up, which the format can say. A device that takes that checkpoint would neither fetch the edit nor warn of it, and 49c67af would erase it.
 If it was a lost device's real password, `recover --keep-others` there would miss it: the [loss](../last-losses.md) that the rule ended. What stays now is only what the stolen device wrote after the theft.

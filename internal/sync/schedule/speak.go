@@ -250,6 +250,12 @@ func (sp *speaker) gossip(l *link.Link, readers ...*peer.Peer) [][]byte {
 		if slices.ContainsFunc(readers, needsAgreement) {
 			return true
 		}
+		// A newcomer cannot open a sleeper's slot, and this device's echo of it would not outlast this device's removal.
+		neverHeard := func(reader *peer.Peer) bool {
+			row := reader.Known.Stated.Row(p.ID)
+			return p.Stated.Row(reader.Known.ID) == nil && (row == nil || row.Echo == 0) && isNews(reader)
+		}
+		passOn = passOn || slices.ContainsFunc(readers, neverHeard)
 		return passOn && !s.clock.Within(s.peers.Get(p.ID).SpokeAt, tuning.LiveFor) && slices.ContainsFunc(readers, isNews)
 	})
 }
