@@ -23,6 +23,9 @@ func (v *Vault) Disconnect() { v.driver.Disconnect() }
 // checks every path at once instead of when it next notices.
 func (v *Vault) NetworkChanged() { v.driver.NetworkChanged() }
 
+// SetProxy changes [Network.Proxy] at once, until the vault is closed.
+func (v *Vault) SetProxy(proxy string) error { return v.driver.SetProxy(proxy) }
+
 // Sync does one round by every path, connecting for as long as that takes or ctx allows.
 // Its error then matches each of these that holds:
 //

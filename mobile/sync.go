@@ -8,6 +8,9 @@ func (v *Vault) Connect() { v.vault.Connect() }
 // Disconnect undoes Connect.
 func (v *Vault) Disconnect() { v.vault.Disconnect() }
 
+// SetProxy changes Options.Proxy at once, until the vault is closed.
+func (v *Vault) SetProxy(proxy string) error { return coded(v.vault.SetProxy(proxy)) }
+
 // NetworkChanged has a connected device check every path at once.
 func (v *Vault) NetworkChanged() { v.vault.NetworkChanged() }
 

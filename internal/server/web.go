@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 
 	"keystead.example/keystead/internal/proto/wire"
 )
@@ -116,7 +117,7 @@ func firstRecord(r io.Reader) ([]byte, error) {
 	if _, err := io.ReadFull(r, record); err != nil || record[0] != typeHandshake {
 		return record, err
 	}
-	record = append(record, make([]byte, min(binary.BigEndian.Uint16(record[3:]), maxHandshakeBytes))...)
+	record = slices.Concat(record, make([]byte, min(binary.BigEndian.Uint16(record[3:]), maxHandshakeBytes)))
 	_, err := io.ReadFull(r, record[headerSize:])
 	return record, err
 }

@@ -62,7 +62,7 @@ func TestABrowserAndOtherDevicesShareAPort(t *testing.T) {
 func TestAVisitThatIsNoWebSocketEnds(t *testing.T) {
 	r := newRig(t, "wss", Config{Limits: Limits{HandshakeTimeout: time.Hour}})
 	for url, want := range map[string]int{"https://": http.StatusUpgradeRequired, "http://": http.StatusBadRequest} {
-		answer := must(r.web.Do(must(http.NewRequestWithContext(t.Context(), http.MethodGet, url+r.addr, nil))))
+		answer := must(r.web.Do(must(http.NewRequestWithContext(t.Context(), http.MethodGet, url+r.addr, nil)))) //nolint:bodyclose // The next line does.
 		if _ = answer.Body.Close(); answer.StatusCode != want {
 			t.Errorf("%s got %s", url, answer.Status)
 		}

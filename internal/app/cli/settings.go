@@ -34,7 +34,7 @@ const (
 )
 
 // networkSettings are taken by every command that uses the network.
-var networkSettings = []string{"no-discovery", "no-punching", "no-servers", "servers-only", "tcp-only", "listen", "peer", "no-push", "push-server"}
+var networkSettings = []string{"no-discovery", "no-punching", "no-servers", "servers-only", "tcp-only", "listen", "peer", "proxy", "no-push", "push-server"}
 
 // givenSettings returns the settings on the command line.
 func (a *app) givenSettings() map[string]string {
@@ -178,13 +178,26 @@ func (a *app) goOnline(role daemon.Role) error {
 // warnOfOtherProxy says so if the connections are made by another process, which does not have this one's proxy.
 func (a *app) warnOfOtherProxy() {
 	variable, ours := transport.DescribeProxy()
-	if ours == "" || a.client.Hosting() {
+	if ours == "" || a.settings.Network.Proxy != "" || a.client.Hosting() {
 		return
 	}
 	if theirs, err := ask(a, daemon.Proxy); err == nil && theirs != ours {
-		console.Warn("a running daemon or command makes the connections and uses %s, not %s=%s; set that where the daemon starts, and restart it",
+		console.Warn("a running daemon or command makes the connections and uses %s, not %s=%s; to change that, run `keystead config set proxy URL`",
 			cmp.Or(theirs, "no proxy"), variable, ours)
 	}
+}
+
+// applyProxy gives the saved setting to any daemon, since a proxy changes with the network.
+func (a *app) applyProxy(dir string) error {
+	saved, err := settings.Read(dir)
+	if err == nil {
+		_, err = call(a, daemon.SetProxy, saved["proxy"])
+	}
+	if err != nil && !errors.Is(err, keystead.ErrNoVault) {
+		return fmt.Errorf("the setting is saved, but a running daemon may not have it: %w", err)
+	}
+	console.Say("saved, and in force")
+	return nil
 }
 
 func (a *app) configCmd() *cobra.Command {
@@ -196,10 +209,14 @@ func (a *app) configCmd() *cobra.Command {
 		if err == nil {
 			err = settings.Update(dir, change)
 		}
-		if err == nil {
-			console.Say("saved; a running daemon takes it up when it is restarted")
+		if err != nil {
+			return err
 		}
-		return err
+		if name == "proxy" {
+			return a.applyProxy(dir)
+		}
+		console.Say("saved; a running daemon takes it up when it is restarted")
+		return nil
 	}
 	cmd := a.command("config", "Show or change this device's settings", 0, 0, func([]string) error {
 		if _, err := a.config(); err != nil {
@@ -213,7 +230,7 @@ func (a *app) configCmd() *cobra.Command {
 		var all []setting
 		a.settings.Flags().VisitAll(func(flag *pflag.Flag) {
 			_, about := pflag.UnquoteUsage(flag)
-			all = append(all, setting{flag.Name, settings.Text(flag), about})
+			all = append(all, setting{flag.Name, settings.Show(flag), about})
 		})
 		return list(a, all, "", func(s setting) []string { return []string{s.Name, s.Value, s.about} })
 	})

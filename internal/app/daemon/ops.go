@@ -53,6 +53,10 @@ var (
 		s.keys.lock()
 		return ops.None{}, nil
 	})
+	// SetProxy changes the host's proxy setting.
+	SetProxy = define("set-proxy", ops.WorksLocked, func(_ context.Context, s *session, choice string) (ops.None, error) {
+		return ops.None{}, s.vault.SetProxy(choice)
+	})
 	// Proxy returns the proxy in the host's environment, without its password, or "" if it has none.
 	Proxy = define("proxy", ops.WorksLocked, func(context.Context, *session, ops.None) (string, error) {
 		_, proxy := transport.DescribeProxy()

@@ -21,12 +21,16 @@ import (
 
 // New locks a folder. Open, Install, LoadToRecover or Rehearse then gives the driver its store and core.
 func New(ctx context.Context, o Options, create bool) (*Driver, error) {
+	if err := transport.CheckProxy(o.Network.Proxy); err != nil {
+		return nil, err
+	}
 	folder, err := o.Storage.Lock(o.Dir, create)
 	if err != nil {
 		return nil, err
 	}
 	d := &Driver{options: o, hooks: labhook.From(ctx), folder: folder, marks: marks.New(o.Storage.Marks(o.StateDir), o.Dir, o.Logger), started: time.Now(), done: make(chan struct{})}
-	dialer := transport.Dialer{Dial: o.Network.Dial}
+	d.proxy.Store(&o.Network.Proxy)
+	dialer := transport.Dialer{Dial: o.Network.Dial, Chosen: d.chosenProxy}
 	d.follower, d.rejections = follower.New(d, dialer, d.hooks.PublisherTLS, o.Logger), rejections.New(o.Logger)
 	d.pusher, err = push.NewPusher(d, push.Config{
 		StateDir: o.StateDir, Dialer: dialer, Now: o.Now, Logger: o.Logger,

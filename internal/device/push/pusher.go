@@ -334,3 +334,6 @@ func (p *Pusher) Trouble(id format.DeviceID) string {
 	}
 	return ""
 }
+
+// HangUp closes the connections that are kept for the next push.
+func (p *Pusher) HangUp() { p.client.Close() }

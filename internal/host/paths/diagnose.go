@@ -225,18 +225,20 @@ func hint(err error) string {
 		return "this network may cut off connections after a few kilobytes, or the server is overloaded: try another network, a proxy or a bundle"
 	case errors.Is(err, errNotMailbox):
 		return "move it to the relays of the server list, and run `keystead servers set`"
+	case errors.Is(err, wire.ErrWebSite):
+		return "open any web page, and sign in to this network; if it intercepts TLS, a wss:// address passes through"
 	case errors.Is(err, wire.ErrWrongKey):
-		return "the server list is out of date, or this network intercepts TLS; a wss:// address passes through such networks"
+		return "the server list is out of date, or another server now has this address"
 	case stage == transport.StageProxy:
-		return "check the proxy in HTTPS_PROXY or ALL_PROXY and its password, and that it allows connections to this port"
+		return "check the proxy, in `keystead config` or else HTTPS_PROXY or ALL_PROXY, and its password, and that it allows connections to this port"
 	case dns && transport.IsLocalName(name.Name):
 		return "no machine on the local network answers to this name by mDNS: check that it is on and near, or list its address"
 	case dns:
 		return "the name does not resolve: check this device's DNS, and the address in the server list"
 	case stage == transport.StageTCP:
-		return "the server is down, or this network blocks the port; if the network needs a proxy, set HTTPS_PROXY, for the daemon too"
+		return "the server is down, or this network blocks the port; if the network needs a proxy, run `keystead config set proxy URL`"
 	case stage == transport.StageWebSocket:
-		return "check the reverse proxy's certificate, and that it passes WebSocket upgrades to a running server that is not full"
+		return "sign in to this network if it has a page for that; or check the server's certificate, and that any reverse proxy passes WebSocket upgrades"
 	case stage == transport.StageTLS && hungUp(err):
 		return "the server hung up at once, as it does when it is full or this address is over its limits; or something else answers here"
 	}

@@ -19,7 +19,7 @@ func (r *route) dial(ctx context.Context) (*session, error) {
 	defer cancel()
 	m.mu.Lock()
 	r.dialled, r.abandon = time.Now(), cancel
-	dialer := transport.Dialer{Dial: m.config.Dial, Pace: r.connect, Failures: r.retry.failures, Patient: r.served, AsksTicket: m.courier.WantsTicket(r.path)}
+	dialer := transport.Dialer{Dial: m.config.Dial, Chosen: m.config.Proxy, Pace: r.connect, Failures: r.retry.failures, Patient: r.served, AsksTicket: m.courier.WantsTicket(r.path)}
 	dialer.CanWait = m.courier.Dialling(r.path)
 	m.mu.Unlock()
 

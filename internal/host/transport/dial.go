@@ -30,6 +30,8 @@ type DialFunc func(ctx context.Context, network, addr string) (net.Conn, error)
 type Dialer struct {
 	Dial  DialFunc
 	Proxy func(*http.Request) (*url.URL, error)
+	// Chosen, if set, gives the owner's choice of proxy, which CheckProxy has passed. Unless empty, it replaces the environment's.
+	Chosen func() string
 	// AsksTicket has a server that takes datagrams send a ticket for them.
 	AsksTicket bool
 	// CanWait lets an overloaded server turn this dial away before others.
@@ -334,7 +336,7 @@ func (c *Conn) handshake(ctx context.Context, config *tls.Config) error {
 	if err != nil {
 		_ = c.cork.release() // the alert, which tells the operator of a wrongly listed key
 	}
-	return err
+	return nameWebSite(err)
 }
 
 // AwaitWelcome reads the answer to Hello through r, which is c or wraps it.

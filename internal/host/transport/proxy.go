@@ -31,6 +31,31 @@ const (
 var errProxyURL = errors.New("it is not a URL like http://user:password@host:port; " +
 	"in the user and password, write % as %25, # as %23, / as %2F, ? as %3F, \\ as %5C and a space as %20")
 
+// NoProxy is the choice of no proxy, whatever the environment says.
+const NoProxy = "none"
+
+// CheckProxy refuses a choice that is not empty, NoProxy or a proxy's address. Its error does not quote it.
+func CheckProxy(choice string) error {
+	if choice == "" || choice == NoProxy {
+		return nil
+	}
+	if _, err := parseProxy(choice); err != nil {
+		return fmt.Errorf("the proxy: %w", err)
+	}
+	return nil
+}
+
+// ShowProxy returns a choice or a variable's value without its password.
+func ShowProxy(choice string) string {
+	if choice == "" || choice == NoProxy {
+		return choice
+	}
+	if u, err := parseProxy(choice); err == nil {
+		return u.Scheme + "://" + u.Host
+	}
+	return "(mistyped)"
+}
+
 // proxyFor returns the proxy through which to reach a host:port, or nil if it is to be dialled directly.
 func (d Dialer) proxyFor(target string) (*url.URL, error) {
 	site := &url.URL{Scheme: "https", Host: target}
@@ -41,7 +66,10 @@ func (d Dialer) proxyFor(target string) (*url.URL, error) {
 	// only costs: by arithmetic an idle hour took 29 kB through one, against 16.3 measured without
 	// (journal/figures-on-a-quiet-machine.md, version 1).
 	name, setting := proxySetting()
-	if setting == "" || exemptFromProxy(site) {
+	if d.Chosen != nil && d.Chosen() != "" {
+		name, setting = "the proxy setting", d.Chosen()
+	}
+	if setting == "" || setting == NoProxy || exemptFromProxy(site) {
 		return nil, nil
 	}
 	proxy, err := parseProxy(setting)
@@ -73,12 +101,7 @@ func proxySetting() (name, value string) {
 // DescribeProxy returns the variable that names this process's proxy, and that proxy without its password. Both are empty if there is none.
 func DescribeProxy() (variable, proxy string) {
 	variable, setting := proxySetting()
-	if u, err := parseProxy(setting); err == nil {
-		return variable, u.Scheme + "://" + u.Host
-	} else if setting != "" {
-		return variable, "(mistyped)"
-	}
-	return "", ""
+	return variable, ShowProxy(setting)
 }
 
 // MayLookUp reports whether this device may ask its own name server about a host:port. An owner who has chosen a SOCKS proxy,

@@ -24,6 +24,9 @@ const RecordSize = 2000
 // ErrWrongKey means that a server does not hold the key of its list entry.
 var ErrWrongKey = errors.New("server's key is not the one in the server list")
 
+// ErrWebSite means that what answers at a server's address is no server at all.
+var ErrWebSite = errors.New("a web site answers in the server's place, as a Wi-Fi sign-in page does")
+
 // baseTLS leaves out post-quantum key exchange, which would triple the size of
 // a handshake to protect envelopes that are sealed already, and session
 // tickets, by which a server could follow a device from network to network.
@@ -79,7 +82,10 @@ func ClientTLS(server Key) *tls.Config {
 	// The pin replaces the chain. crypto/tls still checks that the server holds its certificate's key.
 	config.InsecureSkipVerify = true
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+		key, ours := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+		if !ours { // Browsers take no such key.
+			return ErrWebSite
+		}
 		if !bytes.Equal(key, server[:]) {
 			return ErrWrongKey
 		}

@@ -27,47 +27,85 @@ func bothCommand() *cobra.Command {
 		Short: "Run a relay and a mailbox together, and write their list",
 		Long: "Run a relay and a mailbox in one process. Once both listen, it writes DIR/servers.json, with the\n" +
 			"first token if there are any, and prints that path. Give the file to `keystead init --servers`.\n" +
-			"They share --monthly-cap. Each gets half of --max-rate and --max-memory, and the whole of the other limits.",
+			"With --listen they are one server on one port, which with a certificate also takes browsers.\n" +
+			"Otherwise they share --monthly-cap. Each gets half of --max-rate and --max-memory, and the whole of the other limits.",
 		Args: cobra.NoArgs,
 	}
-	var relayListen string
+	var relayListen, onePort string
 	flags := newServeFlags(cmd, wire.Mailbox)
 	f, o := cmd.Flags(), &flags.Options
 	f.StringVar(&o.host, "advertise", "", "`host` name or IP address that devices dial, or a wss:// address to which /relay and /mailbox are added (default: this machine's name)")
+	// --listen gets both roles through a network that allows only port 443.
+	// It is off because the lists of earlier installations name two ports. Use it for a new one. See journal/one-port.md.
+	f.StringVar(&onePort, "listen", "", "one `address` for both, such as :443, in place of the next two")
 	f.StringVar(&relayListen, "relay-listen", defaultListen[wire.Relay], "the relay's `address` for devices")
 	f.StringVar(&o.Listen, "mailbox-listen", defaultListen[wire.Mailbox], "the mailbox's `address` for devices")
 	flags.addShared(f)
+	cmd.MarkFlagsMutuallyExclusive("listen", "relay-listen")
+	cmd.MarkFlagsMutuallyExclusive("listen", "mailbox-listen")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if strings.Contains(o.host, "://") {
 			o.Advertise, o.host = strings.TrimSuffix(o.host, "/"), ""
 			if o.WSListen == "" {
-				return fmt.Errorf("--advertise %q needs --ws-listen", o.Advertise)
+				return fmt.Errorf("--advertise %q needs --ws-listen; with a certificate, give the host alone", o.Advertise)
 			}
+		}
+		if o.Certificate.Given() && onePort == "" {
+			return errors.New("a certificate needs --listen, as in --listen :443")
+		}
+		o.host = strings.Trim(o.host, "[]")
+		if _, err := netip.ParseAddr(o.host); err != nil && strings.Contains(o.host, ":") {
+			return fmt.Errorf("--advertise %q must be a host alone; the port is that of --listen, or those of --relay-listen and --mailbox-listen", o.host)
+		}
+		ctx, stop := flags.begin(cmd)
+		defer stop()
+		ready := func(list string) { fmt.Fprintln(cmd.OutOrStdout(), list) }
+		if onePort != "" {
+			o.Listen = onePort
+			return runAsOne(ctx, *o, ready)
 		}
 		o.pair = &pair{registry: newRegistry(), servers: map[string]paired{}}
 		if f.Changed("metrics-listen") {
 			o.pair.metricsListen, o.MetricsListen = o.MetricsListen, ""
 		}
-		o.host = strings.Trim(o.host, "[]")
-		if _, err := netip.ParseAddr(o.host); err != nil && strings.Contains(o.host, ":") {
-			return fmt.Errorf("--advertise %q must be a host alone; the ports are those of --relay-listen and --mailbox-listen", o.host)
-		}
-		ctx, stop := flags.begin(cmd)
-		defer stop()
-		return runBoth(ctx, *o, relayListen, func(list string) { fmt.Fprintln(cmd.OutOrStdout(), list) })
+		return runBoth(ctx, *o, relayListen, ready)
 	}
 	return cmd
 }
 
-// runBoth runs the mailbox that o describes and a relay like it. If either ends, so does the other.
-func runBoth(ctx context.Context, o Options, relayListen string, ready func(list string)) (err error) {
+// runAsOne lists one mailbox in both roles, since every mailbox also forwards. Its folder and its count of
+// traffic are where runBoth has them, so that a change to one port keeps the key, the deposits and the month.
+func runAsOne(ctx context.Context, o Options, ready func(list string)) (err error) {
+	if err := o.openShared(); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, o.month.Close()) }()
+	group, ctx := errgroup.WithContext(ctx)
+	one := o
+	one.Dir, one.Ready = filepath.Join(o.Dir, wire.Mailbox.String()), func(s wire.Server) {
+		group.Go(func() error {
+			return o.keepList(ctx, &serverlist.List{Relays: []wire.Server{s}, Mailboxes: []wire.Server{s}}, ready)
+		})
+	}
+	group.Go(func() error { return Run(ctx, one) })
+	return group.Wait()
+}
+
+// openShared opens what belongs to the folder, and not to one server in it. The caller closes o.month.
+func (o *Options) openShared() (err error) {
 	if o.access, err = watchAccess(o.Access, o.Logger); err != nil {
 		return err
 	}
 	if err := os.MkdirAll(o.Dir, 0o700); err != nil {
 		return err
 	}
-	if o.month, err = o.openMonth(); err != nil {
+	o.month, err = o.openMonth()
+	return err
+}
+
+// runBoth runs the mailbox that o describes and a relay like it. If either ends, so does the other.
+func runBoth(ctx context.Context, o Options, relayListen string, ready func(list string)) (err error) {
+	if err := o.openShared(); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, o.month.Close()) }()

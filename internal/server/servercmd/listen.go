@@ -1,11 +1,14 @@
 package servercmd
 
 import (
+	"cmp"
 	"context"
 	"net"
+	"net/url"
 	"strings"
 
 	"keystead.example/keystead/internal/host/udpport"
+	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server"
 )
 
@@ -34,4 +37,22 @@ func (o *Options) listen(ctx context.Context, srv *server.Server) (net.Listener,
 		}
 		_ = ln.Close() // The system chose a number that is free only for TCP.
 	}
+}
+
+// acmeDir, in a server's folder, holds its account with the authority and its certificates.
+const acmeDir = "acme"
+
+// webNames returns the hosts that a certificate must name: those of the wss:// addresses, or else that of the first address.
+func (o *Options) webNames() (names []string) {
+	first, also, _ := strings.Cut(o.Advertise, " ")
+	_, webSockets := wire.Server{Addr: first, Also: also}.Addrs()
+	for _, addr := range webSockets {
+		if u, err := url.Parse(addr); err == nil { // A bad address is refused when the line is made.
+			names = append(names, u.Hostname())
+		}
+	}
+	if host, _, _ := net.SplitHostPort(first); names == nil && cmp.Or(o.host, host) != "" {
+		names = append(names, cmp.Or(o.host, host))
+	}
+	return names
 }

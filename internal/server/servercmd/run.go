@@ -24,9 +24,11 @@ import (
 	"golang.org/x/net/netutil"
 	"golang.org/x/sync/errgroup"
 
+	"keystead.example/keystead/internal/host/certificate"
 	"keystead.example/keystead/internal/host/udpport"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/release"
 	"keystead.example/keystead/internal/server"
 	"keystead.example/keystead/internal/server/mailbox"
 	"keystead.example/keystead/internal/server/monthly"
@@ -58,6 +60,9 @@ type Options struct {
 	MonthlyCap  int64
 	MonthStarts int // the day of the month, if not the first
 
+	// Certificate, if given, lets browsers reach the TCP port by wss://, and adds that address to the server's line.
+	Certificate certificate.Source
+
 	WSListen       string
 	TrustedProxies []netip.Prefix
 	MetricsListen  string // empty for none
@@ -78,12 +83,13 @@ type Options struct {
 	Intercept   func(server.Client) server.Interceptor
 	OpenPorts   func(addr string, tcpOnly bool) (net.Listener, udpport.Port, error) // for Listen, in place of the system's
 
-	access  *accessWatch   // Access, if it has been read already
-	month   *monthly.Meter // for MonthlyCap, if it is open already
-	host    string         // for the server list, with the port of Listen
-	pair    *pair          // the ports that it shares with another server, if it does
-	files   int            // its share of the open files, if not all
-	waiting int            // how many connections may wait to become WebSockets
+	access  *accessWatch          // Access, if it has been read already
+	month   *monthly.Meter        // for MonthlyCap, if it is open already
+	host    string                // for the server list, with the port of Listen
+	pair    *pair                 // the ports that it shares with another server, if it does
+	files   int                   // its share of the open files, if not all
+	obtain  func(context.Context) // gets the certificate, once the port is open
+	waiting int                   // how many connections may wait to become WebSockets
 }
 
 // Run serves until ctx ends, and then drains.
@@ -122,6 +128,11 @@ func Run(ctx context.Context, o Options) (err error) {
 		}
 		defer stop()
 		config.Edition = list.Answer
+	}
+	if o.Certificate.Given() {
+		if config.Web, o.obtain, err = o.Certificate.Open(filepath.Join(o.Dir, acmeDir), o.webNames(), o.Logger); err != nil {
+			return err
+		}
 	}
 	var serving atomic.Pointer[server.Server]
 	health := func() error { return nil }
@@ -170,6 +181,9 @@ func Run(ctx context.Context, o Options) (err error) {
 func newRegistry() *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "keystead_server_build_info", Help: "Always 1, with the release as a label.", ConstLabels: prometheus.Labels{"release": release.Number},
+	}, func() float64 { return 1 }))
 	return registry
 }
 
@@ -215,7 +229,10 @@ func (o *Options) serve(ctx context.Context, srv *server.Server, key wire.Key, r
 	}
 	group.Go(func() error { return srv.Serve(ln) })
 	go o.access.follow(ctx, srv.SetAccess)
-	o.Logger.Info("listening", started...)
+	o.Logger.Info("listening", append(started, "release", release.Build())...)
+	if o.obtain != nil {
+		go o.obtain(ctx)
+	}
 	if o.Ready != nil {
 		o.Ready(entry)
 	}
@@ -242,7 +259,11 @@ func (o *Options) entry(listening net.Addr, key wire.Key) (wire.Server, error) {
 		addr = net.JoinHostPort(host, fmt.Sprint(tcp.Port))
 		o.Logger.Warn("guessing the address that devices should dial; set it with --advertise", "address", addr)
 	}
-	return serverlist.ParseEntry(serverlist.Entry(wire.Server{Addr: addr, Also: also, Key: key, Operator: o.Operator}))
+	entry := wire.Server{Addr: addr, Also: also, Key: key, Operator: o.Operator}
+	if o.Certificate.Given() && !entry.HasWebSocket() {
+		entry.Also = strings.TrimSpace(also + " wss://" + strings.TrimSuffix(addr, ":443"))
+	}
+	return serverlist.ParseEntry(serverlist.Entry(entry))
 }
 
 func (o *Options) startWebSockets(ctx context.Context, handler http.Handler) (*http.Server, error) {

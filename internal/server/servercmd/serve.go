@@ -87,6 +87,7 @@ func (o *serveFlags) addShared(f *pflag.FlagSet) {
 	// --trusted-proxy gives each client of a proxy its own limits; nothing was measured. It is empty because anyone
 	// can write that header. With --ws-listen, name your own proxy. Nearest entry: journal/idle-behind-proxies.md.
 	f.StringSliceVar(&o.proxies, "trusted-proxy", nil, "`address` or CIDR whose X-Forwarded-For is believed")
+	o.Certificate.AddFlags(f)
 	f.StringVar(&o.MetricsListen, "metrics-listen", o.MetricsListen, "`address` for /metrics and /healthz, noted in DIR/"+MetricsFile+"; empty for none")
 	f.StringVar(&o.Operator, "operator", "", "`name` of whoever runs it; a vault spreads over operators")
 	// --follow lets devices get the list, as a difference, while its publisher is down. It is off because a server cannot know
@@ -127,6 +128,7 @@ func (o *serveFlags) begin(cmd *cobra.Command) (context.Context, context.CancelF
 		o.Logger = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), nil))
 	}
 	TuneProcess(o.Role)
+	o.fitHost(cmd.Flags())
 	ctx, stop := untilSignal(cmd.Context())
 	if o.untilStdin {
 		go func() {

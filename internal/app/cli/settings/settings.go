@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/host/transport"
 	"keystead.example/keystead/internal/host/webpush"
 )
 
@@ -53,6 +54,7 @@ func (s *Settings) Flags() *pflag.FlagSet {
 	s.set.BoolVar(&s.Network.TCPOnly, "tcp-only", false, "open no UDP socket: no datagrams to servers, and no direct links")
 	s.set.StringVar(&s.Network.Listen, "listen", "", "UDP `address` for direct links (default: any free port)")
 	s.set.StringSliceVar(&s.Network.Peers, "peer", nil, "fixed UDP `address` of another device; may be repeated")
+	s.set.StringVar(&s.Network.Proxy, "proxy", "", "reach servers through the proxy at this `URL`, or none (default: HTTPS_PROXY or ALL_PROXY)")
 	s.set.BoolVar(&s.Network.NoPush, "no-push", false, "wake no phone, except through a --push-server")
 	s.set.StringSliceVar(&s.Network.PushServers, "push-server", nil, "allow the private push server at this `URL`; may be repeated")
 	// always-on has peers warn after 15 hours of silence, not three days; its cost was not measured by itself.
@@ -95,6 +97,9 @@ func (s *Settings) Check() error {
 	if n.TCPOnly && (n.NoServers || n.Listen != "" || len(n.Peers) > 0) {
 		return errors.New("tcp-only cannot be combined with no-servers, listen or peer, which need UDP")
 	}
+	if err := transport.CheckProxy(n.Proxy); err != nil {
+		return err
+	}
 	if s.AutoLock < 0 {
 		return errors.New("auto-lock cannot be negative")
 	}
@@ -109,6 +114,14 @@ func (s *Settings) Check() error {
 		}
 	}
 	return nil
+}
+
+// Show is Text without any password.
+func Show(flag *pflag.Flag) string {
+	if flag.Name == "proxy" {
+		return transport.ShowProxy(Text(flag))
+	}
+	return Text(flag)
 }
 
 func Text(flag *pflag.Flag) string {
