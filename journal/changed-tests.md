@@ -1215,6 +1215,11 @@ Each fault in that column was planted, and the check missed it before its mend. 
 | The page's tests in two browsers | As strict in Firefox, but new keys after a catching up are no longer driven | |
 | Rebuilt records also draw further addresses, and one test leaves `url2` out of its comparison | Stricter. It had never drawn that field | |
 
+## A folder that is paired again may read its old slots
+
+The simulator's check `authentic` let a folder store a removed device's revision if that device was its own earlier keys, the revision was of a kind that bears on no membership, and the new keys were under a week old. That now also holds for the keys that the folder had before it was paired again.
+So it is **looser** by exactly what [that fix](bugs/a-rejoined-folder-does-not-read-its-old-slot.md) does. `replay`, `late-edit` and `hand-over` are unchanged, and still require that such an edit is held. This has had no second reader.
+
 ## Further addresses in the tests of rebuilt records
 
 Another model read these two changes again, and planted one fault: a choice between sites drops the winner's own `url2` too. Its mend has had no second reader.

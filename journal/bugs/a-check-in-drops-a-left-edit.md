@@ -23,8 +23,24 @@ Second, that the `sync` had claimed too much. Two reruns showed every page in pl
 |---|---|
 | Send the whole backlog with the check-in | On a slow link it would time out for ever |
 | Rewrite one mailbox at a time | It delays word of a removal, and is no help with one mailbox |
-| Keep the old key after a removal | The removed device knows it |
-
-Old parts get only the room that the plan leaves, or they would shut out the new ones for good. So beside a backlog of more than half the quota, some are still dropped early. So are packs of small attachments that are regrouped.
+| Keep the old key for new parts after a removal | The removed device knows it |
 
 **Tests.** These scenarios each failed before: `a-removal-drops-no-left-edit`, `a-removal-drops-no-left-file`, `a-removal-and-new-keys-drop-no-left-edit`, `regrouped-pages-drop-no-left-edit`, `an-unfinished-upload-hides-no-left-edit` and `word-of-an-edit-is-not-the-edit`.
+
+## A second reading, and the rest of the fix
+
+That fix gave old parts only the room that the plan left, and knew only of pages with the device's own revisions. A second model read it, and found these gaps.
+
+| Gap | Mend |
+|---|---|
+| After a removal, a backlog of over half the quota had no room under two keys | It is not sent again. The removed device could read those parts before, so each stays under its key. That also saves the upload |
+| Regrouped pages had no room beside a nearly full quota | The old ones come first. New parts are listed only as far as they fit, and each that arrives frees its predecessors. If none fits, the first go with the check-in, which drops and adds in one step |
+| Packs of small attachments, pages of acts, parked pages and pages of others' revisions were not kept. An edit is of no use without its parents and its key | All are kept by one rule |
+| What the slot offered was stored after the check-in, so a kill in between forgot it. So did an upgrade | Nothing is stored. A connection that would drop parts which it does not know, and not bring all successors, first reads its own head |
+
+**What failed.** Storing every offered part made the state 12.5 kB for 170 small attachments and one mailbox, and the simulator's check of its size refused that. Reading the head costs one round trip, once in a connection, and only while parts are absent.
+A device that was not paired first kept its parts beside word of removals that had taken the whole quota. `word-of-removals-outgrows-the-quota` showed it trying for ever, so that word now gets what the parts leave.
+
+**What stays.** A backlog that outgrows the quota is shared among the peers, and what the share leaves out is dropped. `sync` then no longer says that it is left. So is an old part whose successors need more than one check-in can carry, about 1 MiB, when there is no room for one of them.
+
+**Tests.** `a-removal-drops-nothing-of-a-large-backlog`, `regrouped-pages-drop-nothing-beside-a-full-quota` and `a-regrouped-pack-drops-no-left-file` each failed 6 seeds of 6 before. `regrouped-pages-arrive-beside-a-full-quota` holds that the new parts still get in.

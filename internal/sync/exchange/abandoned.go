@@ -48,7 +48,7 @@ func (b *Mailbox) noteAbandoned(answer Answer, slots map[format.PublicKey][]*wir
 			continue
 		}
 		for _, s := range slots[r.Roster().Get(a.Writer).LinkDH] {
-			if !shown {
+			if !shown && s.Counter > a.Known+b.offset(a.Writer) {
 				left = append(left, s.Mark())
 			}
 			if slices.Contains(left, s.Mark()) && !slices.ContainsFunc(b.abandoned, func(in *inheritance) bool { return in.mark == s.Mark() }) {
@@ -88,6 +88,10 @@ func (b *Mailbox) AnnouncesAbandoned() bool {
 func (b *Mailbox) nextAbandoned() *inheritance {
 	b.noteForgotten()
 	for _, in := range b.abandoned {
+		// A newcomer first gets the vault, which has the parents of what its earlier keys have left.
+		if in.of != nil && b.x.replica.Joining() {
+			continue
+		}
 		if in.offer != nil || b.x.replica.Graph().HoldsAll(in.parents) {
 			return in
 		}

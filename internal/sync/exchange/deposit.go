@@ -27,8 +27,9 @@ type shelf struct {
 	brought []wire.PartID // by the last check-in
 	aged    []wire.PartID // to be sent again
 	bulkRenewal
+	ownHead
 	refused bool // it has been too full for one
-	// partKey changes with each removal, since every reader of the head learns it.
+	// partKey is that of new parts. It changes with each removal, since every reader of the head learns it.
 	partKey, rendezvous crypt.Secret
 	ids                 map[format.Hash]wire.PartID
 	roster              *membership.Roster // from which the key was last worked out
@@ -47,7 +48,7 @@ func (b *Mailbox) noteHeld(parts []wire.Extent, foreign bool) {
 	foreign = foreign || b.held == nil
 	b.held = make(map[wire.PartID]int, len(parts))
 	if foreign {
-		b.listed = map[wire.PartID]bool{}
+		b.listed, b.sawHead = map[wire.PartID]bool{}, false
 	}
 	for _, p := range parts {
 		b.held[p.Part] = int(p.Size)
@@ -68,7 +69,10 @@ func (b *Mailbox) sealingKey() crypt.Secret {
 }
 
 func (b *Mailbox) partID(p *Part) wire.PartID {
-	key := b.sealingKey()
+	key := b.keyOf(p)
+	if key != b.partKey {
+		return partID(key, p.ID)
+	}
 	if _, known := b.ids[p.ID]; !known {
 		if len(b.ids) > 2*wire.MaxParts {
 			clear(b.ids)
@@ -130,6 +134,9 @@ func (b *Mailbox) LacksDismissal() bool {
 // addDismissals puts word of removals in a check-in, as far as the quota goes. The latest come first.
 func (b *Mailbox) addDismissals(request *wire.CheckIn) {
 	members, spare := b.dismissed(), b.Quota
+	for _, id := range request.Keep {
+		spare -= b.held[id]
+	}
 	removedAt := func(m *membership.Member) int64 { return m.Removals[0].Time }
 	slices.SortStableFunc(members, func(m, o *membership.Member) int { return cmp.Compare(removedAt(o), removedAt(m)) })
 	pageRoom := replyRoom - len(members)*offers.UrgentLimit
@@ -239,22 +246,19 @@ func (b *Mailbox) CheckIn(w Write) *wire.CheckIn {
 	read := b.Read(false, false)
 	read.Have[0].Counter = x.replica.Rollback.Counter() + b.offset(x.replica.ID()) // The slot that is written here need not be shown.
 	request := &wire.CheckIn{Have: read.Have, Follows: read.Follows, Nonce: read.Nonce, Notify: w.Notify}
+	b.keepSuperseded(w, request, letter, s)
 	b.addDismissals(request)
 	b.addReplies(request, w.Plan)
 	b.listed = map[wire.PartID]bool{}
-	superseded := b.newKeeper(w.Plan, request, letter)
-	superseded.keepRegrouped(w, s)
 	for _, p := range w.Plan.Parts {
-		standsIn := !b.Holds(p) && !slices.Contains(w.Inline, p) && superseded.keep(p.entry(s))
 		if b.Held(p) == 0 && !slices.Contains(w.Due, p) {
 			continue
 		}
-		id := b.partID(p)
-		if request.Keep, b.listed[id] = append(request.Keep, id), true; !standsIn {
-			letter.Offer = append(letter.Offer, p.entry(s))
-		}
+		id, key := b.partID(p), b.keyOf(p)
+		request.Keep, b.listed[id] = append(request.Keep, id), true
+		b.offerUnder(key, p.entry(s), letter)
 		if slices.Contains(w.Inline, p) {
-			request.Upload = append(request.Upload, wire.Part{ID: id, Data: x.sealSegments(b.partKey, p.ID, 0, x.encode(p.Parcel))})
+			request.Upload = append(request.Upload, wire.Part{ID: id, Data: x.sealSegments(key, p.ID, 0, x.encode(p.Parcel))})
 		}
 	}
 	b.keepInherited(request, letter)
@@ -309,7 +313,7 @@ func (b *Mailbox) Upload(p *Part, offset, end int) *wire.Upload {
 	if len(data) < end {
 		return nil
 	}
-	sealed := b.x.sealSegments(b.sealingKey(), p.ID, offset, data[offset:end])
+	sealed := b.x.sealSegments(b.keyOf(p), p.ID, offset, data[offset:end])
 	return wire.NewUpload(b.key, b.path.Channel, b.partID(p), sealedSize(offset), sealed)
 }
 

@@ -8,7 +8,7 @@
 // attachments, and last what a copy of it may lack. Unasked, the attachments are those of edits that this device wrote
 // or whose author is no longer paired. If not all fit, each peer first gets its acts and one more part, the most
 // recently heard first. The peers share the rest evenly. After a deposit's first 128 chunks, small ones go in packs, up
-// to 4,096 of them. The key of the parts changes with each removal.
+// to 4,096 of them. The key of new parts changes with each removal.
 //
 // The heads of a box share 2 MiB. A head's share falls from 128 KiB with four devices to 32 KiB with 16 devices or 64
 // slots. Past that it keeps only the latest 8 KiB each of admissions and removals, and then leaves out others'

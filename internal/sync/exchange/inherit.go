@@ -60,7 +60,15 @@ func (b *Mailbox) inherit(s *wire.Slot) {
 // Inherits reports whether this device's slot, or an abandoned one, has yet to be read.
 func (b *Mailbox) Inherits() bool { return b.reading() != nil }
 
-func (b *Mailbox) reading() *inheritance { return cmp.Or(b.inherited, b.nextAbandoned()) }
+func (b *Mailbox) reading() *inheritance { return cmp.Or(b.ownToRead(), b.nextAbandoned()) }
+
+// ownToRead is nil while this device is not paired. It then stores nothing of that deposit, and leaves its parts where they are.
+func (b *Mailbox) ownToRead() *inheritance {
+	if !b.x.replica.Self().Paired() {
+		return nil
+	}
+	return b.inherited
+}
 
 // mayRead is false once the writer is removed, since its key's word is then worth nothing. Earlier keys have their own rule.
 func (b *Mailbox) mayRead(in *inheritance) bool {
@@ -76,13 +84,13 @@ func (b *Mailbox) mayRead(in *inheritance) bool {
 
 // MustReadFirst reports whether a check-in would drop some of that. Chunks may take long, so it keeps those and offers them again.
 func (b *Mailbox) MustReadFirst() bool {
-	in := b.inherited
+	in := b.ownToRead()
 	return in != nil && (in.offer == nil || in.offer.stuck || in.offer.key != b.sealingKey() || len(in.offer.earlier) > 0 || len(b.x.NeededPages(in.offer)) > 0)
 }
 
 // keepInherited adds those chunks to a check-in and its letter.
 func (b *Mailbox) keepInherited(request *wire.CheckIn, letter *format.Letter) {
-	if b.inherited == nil || b.inherited.offer == nil {
+	if b.ownToRead() == nil || b.inherited.offer == nil {
 		return
 	}
 	for _, item := range b.x.NeededChunks(b.inherited.offer, false) {

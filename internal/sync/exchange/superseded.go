@@ -1,103 +1,231 @@
 package exchange
 
 import (
+	"maps"
 	"slices"
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/vault/servers/boxes"
+	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/peering/offers"
 )
 
-// A removal changes the key of a slot's parts, and a growing log regroups its pages. A check-in drops every part that it
-// does not name, and large parts follow only later, if the device stays. The slot may have the only copy of an edit that
-// a restore would not erase. So a part is kept, and offered, until the mailbox has what supersedes it.
+// A growing log regroups a slot's pages, and more attachments its packs. A check-in drops every part that it does not name,
+// and large parts follow only later, if the device stays. The slot may have the only copy of an edit that a restore would
+// not erase. So a part is kept, and offered, until the mailbox has what supersedes it.
 
-// maxPartKeys bounds the keys that are remembered for one slot.
-const maxPartKeys = 8
-
-// keeper adds such parts to one check-in. They get only the room that the plan leaves, or they would shut it out for good.
-type keeper struct {
-	b            *Mailbox
-	request      *wire.CheckIn
-	letter       *format.Letter
-	bytes, parts int
+// leftPart is one that this device's slot has offered. A mailbox lists parts only by names that say nothing.
+type leftPart struct {
+	format.Item
+	key  crypt.Secret
+	tops map[format.DeviceID]uint64 // the highest number of each author in a page
 }
 
-func (b *Mailbox) newKeeper(plan *Plan, request *wire.CheckIn, letter *format.Letter) *keeper {
-	k := &keeper{b, request, letter, b.Room(), wire.MaxParts - len(request.Keep) - len(plan.Parts)}
-	for _, p := range plan.Parts {
-		k.bytes -= sealedSize(int(p.Size))
-	}
-	return k
+// ownHead is what a connection knows of those. It is not stored, since the slot's head has it, whoever wrote that and when.
+type ownHead struct {
+	offered            []leftPart
+	wantsHead, sawHead bool
 }
 
-// keep reports whether the mailbox has an item under some key, and there is room to go on offering that.
-func (k *keeper) keep(item format.Item) bool {
-	key, held := k.b.keyOfHeld(item.ID, item.Size)
-	size := sealedSize(int(item.Size))
-	if !held || size > k.bytes || k.parts <= 0 {
+// MustSeeHead reports whether a write would drop parts that this connection knows nothing of, and not bring all that may
+// supersede them. The next read then asks for this device's own head.
+func (b *Mailbox) MustSeeHead(w Write) bool {
+	if b.sawHead || b.x.replica.Self().Paired() && len(b.absent(w)) == 0 {
 		return false
 	}
-	k.bytes, k.parts = k.bytes-size, k.parts-1
-	k.request.Keep, k.letter.Offer = append(k.request.Keep, partID(key, item.ID)), append(k.letter.Offer, item)
-	if key != k.b.sealingKey() {
-		k.letter.EarlierParts = k.letter.EarlierParts.With(key, item.ID)
+	unknown := maps.Clone(b.held)
+	for _, p := range w.Plan.Parts {
+		delete(unknown, b.partID(p))
 	}
-	return true
+	for _, o := range b.offered {
+		delete(unknown, partID(o.key, o.ID))
+	}
+	b.wantsHead = len(unknown) > 0
+	return b.wantsHead
 }
 
-// keepRegrouped keeps the pages of this device's revisions that the plan no longer has, unless the write replaces them.
-func (k *keeper) keepRegrouped(w Write, s *format.SignedStatement) {
-	b := k.b
-	row := slices.IndexFunc(s.Rows, func(r format.Row) bool { return r.Device == s.Device })
-	if row < 0 || !slices.ContainsFunc(w.Plan.Own, func(p *Part) bool { return !b.Holds(p) && !slices.Contains(w.Inline, p) }) {
-		return
+// takeOwnHead follows that read.
+func (b *Mailbox) takeOwnHead(s *wire.Slot) {
+	if m := b.x.replica.Envelopes.OpenSent(s.Head); m != nil && m.Stated != nil {
+		b.rememberOffer(offerIn(m.Letter, m.Stated))
 	}
-	for _, page := range b.memory().Pages {
-		if !slices.ContainsFunc(w.Plan.Parts, func(p *Part) bool { return p.ID == page.ID }) {
-			k.keep(format.Item{ID: page.ID, Kind: format.RevisionsItem, Size: page.Size, Last: []uint64{uint64(row), page.Seq}})
+}
+
+// absent returns the parts that the mailbox will still lack after a write's check-in.
+func (b *Mailbox) absent(w Write) []*Part {
+	return slices.DeleteFunc(slices.Concat(w.Plan.Parts, w.Plan.Own), func(p *Part) bool { return b.Holds(p) || slices.Contains(w.Inline, p) })
+}
+
+// keyOf returns the key of a part. One that the mailbox has whole stays under its key after a removal, since the removed
+// device could read it before.
+func (b *Mailbox) keyOf(p *Part) crypt.Secret {
+	key := b.sealingKey()
+	for i := range b.offered {
+		if o := &b.offered[i]; o.key != key && o.ID == p.ID && b.stillHolds(o) {
+			return o.key
+		}
+	}
+	return key
+}
+
+func (b *Mailbox) stillHolds(o *leftPart) bool {
+	return b.held[partID(o.key, o.ID)] == sealedSize(int(o.Size))
+}
+
+// supersedes reports whether a part may have some of what an earlier one has.
+func (p *Part) supersedes(o *leftPart) bool {
+	switch {
+	case o.Kind == format.ChunkItem:
+		return slices.Contains(p.chunks, o.ID)
+	case o.Kind == format.PackItem:
+		named := func(h format.Hash) bool { return slices.Contains(o.Last, briefName(h)) }
+		return p.Kind == format.ChunkItem && named(p.ID) || slices.ContainsFunc(p.chunks, named)
+	case o.Kind != p.Kind:
+		return false
+	}
+	return o.tops == nil || slices.ContainsFunc(p.nodes, func(n *history.Node) bool { return n.Seq <= o.tops[n.Author] })
+}
+
+// superseded returns the parts in the mailbox that a write's plan no longer has, and whose successors it leaves absent.
+// A device that is not paired plans nothing, and keeps all for the day when its folder is paired again.
+func (b *Mailbox) superseded(w Write) (kept []*leftPart) {
+	absent := b.absent(w)
+	for i := range b.offered {
+		o := &b.offered[i]
+		if slices.ContainsFunc(w.Plan.Parts, func(p *Part) bool { return p.ID == o.ID }) {
+			continue
+		}
+		awaited := !b.x.replica.Self().Paired() || slices.ContainsFunc(absent, func(p *Part) bool { return p.supersedes(o) })
+		if awaited && b.stillHolds(o) {
+			kept = append(kept, o)
+		}
+	}
+	return kept
+}
+
+// space is what is left of a slot.
+type space struct{ bytes, parts int }
+
+// take counts a part, and reports whether all fit so far.
+func (s *space) take(size uint32) bool {
+	s.bytes, s.parts = s.bytes-sealedSize(int(size)), s.parts-1
+	return s.bytes >= 0 && s.parts >= 0
+}
+
+// spaceBeside returns what is left beside some parts of a plan.
+func (b *Mailbox) spaceBeside(plan *Plan, counts func(*Part) bool) space {
+	left := space{b.Room(), wire.MaxParts - len(b.dismissed()) - maxReplies}
+	for _, p := range plan.Parts {
+		if counts(p) {
+			left.take(p.Size)
+		}
+	}
+	return left
+}
+
+// Stage fits a write beside the superseded parts. What has no room yet is put off: each successor that arrives frees some.
+// If none has room, the first go with the check-in, which a mailbox applies in one step.
+func (b *Mailbox) Stage(w Write) Write {
+	most := wire.MaxData - len(b.dismissed())*offers.UrgentLimit - b.replyBytes()
+	for swapped := w; ; {
+		kept := b.superseded(swapped)
+		if staged, fits := b.stageBeside(swapped, kept); fits {
+			return staged
+		}
+		next := slices.IndexFunc(w.Due, func(p *Part) bool {
+			return !b.Holds(p) && !slices.Contains(swapped.Inline, p) && slices.ContainsFunc(kept, p.supersedes)
+		})
+		if next < 0 {
+			return w
+		}
+		if swapped.Inline = append(slices.Clip(swapped.Inline), w.Due[next]); sizeOfParts(swapped.Inline) > most {
+			return w
 		}
 	}
 }
 
-// keyOfHeld returns the latest key under which the mailbox has all of an item.
-func (b *Mailbox) keyOfHeld(id format.Hash, size uint32) (crypt.Secret, bool) {
-	for _, key := range slices.Backward(b.memory().PartKeys) {
-		if b.held[partID(key, id)] == sealedSize(int(size)) {
-			return key, true
-		}
+// stageBeside leaves due only what fits beside some kept parts. It fails if that would bring the mailbox no further.
+func (b *Mailbox) stageBeside(w Write, kept []*leftPart) (staged Write, fits bool) {
+	if kept == nil {
+		return w, true
 	}
-	return crypt.Secret{}, false
+	begun := func(p *Part) bool { return b.Held(p) > 0 || slices.Contains(w.Inline, p) }
+	left := b.spaceBeside(w.Plan, begun)
+	for _, o := range kept {
+		fits = left.take(o.Size)
+	}
+	staged = w
+	staged.Due = slices.DeleteFunc(slices.Clone(w.Due), func(p *Part) bool { return !begun(p) && !left.take(p.Size) })
+	adds := slices.ContainsFunc(staged.Due, func(p *Part) bool { return !b.Holds(p) })
+	return staged, fits && (adds || len(staged.Due) == len(w.Due))
 }
 
-// rememberOffer notes what a head of this device's offers, since a mailbox lists its parts only by names that say nothing.
+func sizeOfParts(parts []*Part) (size int) {
+	for _, p := range parts {
+		size += sealedSize(int(p.Size))
+	}
+	return size
+}
+
+// keepSuperseded adds them to a check-in and its letter. After Stage all fit, unless the quota has no room for their successors either.
+func (b *Mailbox) keepSuperseded(w Write, request *wire.CheckIn, letter *format.Letter, s *format.SignedStatement) {
+	left := b.spaceBeside(w.Plan, func(p *Part) bool { return b.Held(p) > 0 || slices.Contains(w.Due, p) })
+	for _, o := range b.superseded(w) {
+		if !left.take(o.Size) && b.x.replica.Self().Paired() { // Otherwise nothing new needs the room.
+			return
+		}
+		request.Keep = append(request.Keep, partID(o.key, o.ID))
+		b.offerUnder(o.key, b.itemOf(o, s), letter)
+	}
+}
+
+func (b *Mailbox) offerUnder(key crypt.Secret, item format.Item, letter *format.Letter) {
+	if letter.Offer = append(letter.Offer, item); key != b.sealingKey() {
+		letter.EarlierParts = letter.EarlierParts.With(key, item.ID)
+	}
+}
+
+// itemOf returns the line of a kept part in the offer that goes with a statement. That of a device which is not paired
+// may not name the part's revisions, so its pages are marked like parked ones.
+func (b *Mailbox) itemOf(o *leftPart, s *format.SignedStatement) format.Item {
+	item := o.Item
+	if o.Kind != format.RevisionsItem {
+		return item
+	}
+	if item.Last = nil; o.tops == nil || !b.x.replica.Self().Paired() {
+		item.Last = parkedMark
+		return item
+	}
+	for i, row := range s.Rows {
+		if top := o.tops[row.Device]; top > 0 {
+			item.Last = append(item.Last, uint64(i), top)
+		}
+	}
+	return item
+}
+
+// rememberOffer notes what a head of this device's offers. The earlier ones stay while the mailbox has them: that head may never arrive.
 func (b *Mailbox) rememberOffer(o *Offer) {
-	memory := b.memory()
-	memory.Pages = slices.DeleteFunc(memory.Pages, func(p boxes.Page) bool {
-		_, held := b.keyOfHeld(p.ID, p.Size)
-		return !held
-	})
-	if len(b.held) == 0 {
-		memory.PartKeys = nil
-	}
+	b.offered = slices.DeleteFunc(b.offered, func(p leftPart) bool { return !b.stillHolds(&p) })
 	for _, item := range o.items {
-		if key := o.keyOf(item.ID); !slices.Contains(memory.PartKeys, key) {
-			memory.PartKeys = append(memory.PartKeys[max(len(memory.PartKeys)-maxPartKeys+1, 0):], key)
+		if slices.ContainsFunc(b.offered, func(p leftPart) bool { return p.ID == item.ID }) {
+			continue
 		}
-		seq := lastOf(item, o.Stated, o.Stated.Device)
-		if seq != 0 && !slices.ContainsFunc(memory.Pages, func(p boxes.Page) bool { return p.ID == item.ID }) {
-			memory.Pages = append(memory.Pages, boxes.Page{ID: item.ID, Size: item.Size, Seq: seq})
-		}
+		part := leftPart{Item: item, key: o.keyOf(item.ID), tops: topsOf(item, o.Stated)}
+		b.offered = append(b.offered, part)
 	}
 }
 
-// lastOf returns the highest number of an author in a deposited page, or 0.
-func lastOf(item format.Item, s *format.SignedStatement, author format.DeviceID) uint64 {
+// topsOf returns the highest number of each author in a deposited page, or nil if its line names none.
+func topsOf(item format.Item, s *format.SignedStatement) (tops map[format.DeviceID]uint64) {
 	for pair := range slices.Chunk(item.Last, 2) {
-		if item.Kind == format.RevisionsItem && len(pair) == 2 && pair[0] < uint64(len(s.Rows)) && s.Rows[pair[0]].Device == author {
-			return pair[1]
+		if item.Kind == format.RevisionsItem && len(pair) == 2 && pair[0] < uint64(len(s.Rows)) {
+			if tops == nil {
+				tops = map[format.DeviceID]uint64{}
+			}
+			tops[s.Rows[pair[0]].Device] = pair[1]
 		}
 	}
-	return 0
+	return tops
 }

@@ -54,16 +54,17 @@ func (mo *Model) CheckVouched(d *Device, r *Revision, before *Holdings) {
 }
 
 // mayReadBack reports whether a revision is one that this very folder may fetch from the slots of keys that it has
-// replaced, for as long as a mailbox keeps those, by its clock or by its store's age.
+// replaced, or had before it was paired again, for as long as a mailbox keeps those, by its clock or by its store's age.
 // `replay` and `late-edit` require that an edit past the cut is held.
 func (mo *Model) mayReadBack(d *Device, r *Revision, before *Holdings) bool {
 	inert := []format.Kind{format.Edit, format.Keys, format.Servers, format.Evidence, format.Checkpoint}
 	next := slices.Index(before.Selves, r.Author) + 1
-	if !slices.Contains(inert, r.Kind) || next == 0 || next == len(before.Selves) {
+	rejoined := next == 0 && len(before.Selves) > 0 && slices.Contains(mo.EarlierSelves(before.Selves[0]), r.Author)
+	if !slices.Contains(inert, r.Kind) || next == 0 && !rejoined || next == len(before.Selves) {
 		return false
 	}
 	for a := range mo.In(before.Acts) {
-		if a.Kind == format.Admit && a.Op.Consent.Token == (format.Hash{}) && a.Op.Device.ID() == before.Selves[next] {
+		if a.Kind == format.Admit && (rejoined || a.Op.Consent.Token == format.Hash{}) && a.Op.Device.ID() == before.Selves[next] {
 			lived := d.Disk.Age - mo.bornAt[before.Selves[next]]
 			return min(d.Wall().Sub(time.UnixMilli(a.Time)).Abs(), lived) <= wire.Retention+AgeSlack
 		}

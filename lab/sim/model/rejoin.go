@@ -15,6 +15,18 @@ type Homecoming struct {
 	Barred []*Write
 	// Own are the devices that the folder has been.
 	Own []format.DeviceID
+	// Selves are the keys that the earlier store has had.
+	Selves []format.DeviceID
+}
+
+// EarlierSelves returns the keys that a device's folder had in the stores before its own.
+func (mo *Model) EarlierSelves(heir format.DeviceID) []format.DeviceID {
+	for _, h := range mo.Homecomings {
+		if h.Heir == heir && len(h.Selves) > 0 {
+			return slices.Concat(mo.EarlierSelves(h.Selves[0]), h.Selves)
+		}
+	}
+	return nil
 }
 
 // IdentitiesOf returns the devices that a store has been, and those of an earlier one that it has yet to hand over.

@@ -14,8 +14,8 @@ import (
 
 // Until a peer has heard that this device has new keys, it seals its deposits and bundles to the earlier ones, and
 // it may never come back to write them again. So the half of each earlier link key that opens envelopes is kept
-// until every peer has heard, and its own slots are read. It is kept only if that identity is removed: one that stays paired is another
-// device, whose letters a thief of this one must not go on reading.
+// until every peer has heard, and its own slots are read. An identity that stays paired is another device, whose letters
+// a thief of this one must not go on reading. So that key is kept only by a folder that is paired again, and only for its slots.
 
 // earlierKeysKey is where Meta holds them. They are sealed under the present link key, so a keystore
 // guards them as it does that one, and a backup gives nothing away.
@@ -55,7 +55,7 @@ func (po *Post) KeepEarlierKeys(keys []crypt.OpeningKey) {
 
 // ForgetEarlierKeys erases the keys that have done their job.
 func (po *Post) ForgetEarlierKeys() {
-	if po.trust.Roster().Of(format.Remove) == nil {
+	if po.trust.Roster().Of(format.Remove) == nil && po.trust.Self().Admission.Op.Was == nil {
 		return // There are none, so the disk need not be read.
 	}
 	if keys := po.EarlierKeys(); slices.ContainsFunc(keys, po.isSpent) {
@@ -64,7 +64,7 @@ func (po *Post) ForgetEarlierKeys() {
 }
 
 func (po *Post) isSpent(key crypt.OpeningKey) bool {
-	return po.peers.IsSpent(key) && po.places.AbandonedBy(key.Public()) == nil
+	return po.peers.IsSpent(key) && !po.places.IsAbandonedKey(key.Public())
 }
 
 // OpenSentBy is OpenSent for a letter that earlier keys of this device have sealed.

@@ -30,7 +30,10 @@ func (rj *Rejoiner) CanBequeath() error {
 func (rj *Rejoiner) Inherit(earlier View, commit func([]kv.Write) error) error {
 	old := earlier.rejoiner()
 	old.replica.Review()
-	rj.unread.SucceedKeys(old.unread.OwnLinkKeys(), old.ownLeases())
+	leases := old.ownLeases()
+	rj.unread.SucceedKeys(old.unread.OwnLinkKeys(), leases)
+	rj.places.InheritAbandoned(old.places, leases[old.local.ID])
+	rj.replica.KeepEarlierKeys(old.replica.OpeningKeys())
 	keys := old.InheritedKeys(old.replica.Secrets())
 	spare := crypt.NewSecret(rj.rand)
 	keys[spare.ID()] = spare

@@ -12,6 +12,7 @@ import (
 
 // A folder that takes new keys removes the old ones, and no peer reads their slots after that. If it had been put back,
 // those may have the only copy of an edit that it was told had been left for the others. So it goes back and reads them.
+// So does a folder that is paired again, whose old keys another device has removed, or soon will.
 
 // Abandoned stands for the slots of keys that this folder has replaced.
 type Abandoned struct {
@@ -29,7 +30,14 @@ type Abandoned struct {
 	Age int64 `cbor:"8,keyasint,omitempty"`
 	// Read says that it waits only for a peer's answer, which may show another place.
 	Read bool `cbor:"7,keyasint,omitempty"`
+	// Link is the writer's link key, if the folder has been paired again since. The new store may not know the writer yet.
+	Link format.PublicKey `cbor:"9,keyasint,omitzero"`
+	// Known is a counter of the writer's, up to which no deposit has anything that the earlier store lacked.
+	Known uint64 `cbor:"10,keyasint,omitempty"`
 }
+
+// isInherited reports whether it comes from the folder's earlier store.
+func (a *Abandoned) isInherited() bool { return a.Link != format.PublicKey{} }
 
 // HasSetAside reports whether a revision is among those.
 func (a *Abandoned) HasSetAside(ref format.Ref) bool {
@@ -48,17 +56,60 @@ func (a *Abandoned) IsRead(box wire.Name) bool {
 	return shown && len(left) == 0
 }
 
-// NoteAbandoned comes before this device takes new keys.
-func (pl *Places) NoteAbandoned() {
-	if pl.local.Backup || !pl.trust.Self().Paired() || pl.editions.Servers() == nil || len(pl.editions.Servers().Mailboxes) == 0 && !pl.HasChangedServers() {
-		return
-	}
+// hasSlots reports whether this device can have written to a mailbox.
+func (pl *Places) hasSlots() bool {
+	return !pl.local.Backup && pl.editions.Servers() != nil && (len(pl.editions.Servers().Mailboxes) > 0 || pl.HasChangedServers())
+}
+
+// ownSlots stands for those of the present keys.
+func (pl *Places) ownSlots() *Abandoned {
 	a := &Abandoned{Writer: pl.local.ID, At: pl.local.Wall, Pos: pl.local.Pos, Age: pl.age()}
 	if _, removal := pl.Rendezvous(); removal != nil {
 		a.Removal = removal.Hash
 	}
+	return a
+}
+
+// NoteAbandoned comes before this device takes new keys.
+func (pl *Places) NoteAbandoned() {
+	if pl.trust.Self().Paired() && pl.hasSlots() {
+		pl.addAbandoned(pl.ownSlots())
+	}
+}
+
+// InheritAbandoned takes over the slots of the folder's earlier store, and those that it had yet to read.
+// known is as in Abandoned, for that store's last keys.
+func (pl *Places) InheritAbandoned(old *Places, known uint64) {
+	all := old.unexpired()
+	if old.hasSlots() {
+		all = append(all, old.ownSlots())
+		all[len(all)-1].Known = known
+	}
+	for _, earlier := range all {
+		a := *earlier
+		if !a.isInherited() {
+			a.Link = old.trust.Roster().Get(a.Writer).LinkDH
+		}
+		a.Pos, a.Age, a.Read = 0, pl.age(), false // They were that store's.
+		// A head may name what only that store has. The hand-over brings copies, so nothing waits for the originals.
+		chain := old.local.Graph.Chain(a.Writer)
+		for _, n := range chain[max(len(chain)-maxHandedOver, 0):] {
+			a.Aside = append(a.Aside, n.Hash.Short())
+		}
+		for _, tip := range old.local.Graph.Frontier() {
+			a.Aside = append(a.Aside, tip.Hash.Short())
+		}
+		pl.addAbandoned(&a)
+	}
+	pl.local.Tx.Mark(txn.State)
+}
+
+// maxHandedOver is how far a slot's head may be behind the earlier store. One that is further is awaited until it expires.
+const maxHandedOver = 1024
+
+func (pl *Places) addAbandoned(a *Abandoned) {
 	// Any of them can be from just before a restore. So only one that has been read makes room.
-	all := pl.Abandoned()
+	all := pl.unexpired()
 	if i := slices.IndexFunc(all, func(o *Abandoned) bool { return o.Read }); i >= 0 && len(all) >= maxFormer {
 		all = slices.Delete(all, i, i+1)
 	}
@@ -76,35 +127,41 @@ func (pl *Places) NoteRead(a *Abandoned, read bool) {
 	}
 }
 
-// Abandoned returns those that are still to be read.
-func (pl *Places) Abandoned() []*Abandoned {
+// unexpired returns those that a mailbox may still have.
+func (pl *Places) unexpired() []*Abandoned {
 	return slices.DeleteFunc(slices.Clone(pl.state.Abandoned), func(a *Abandoned) bool {
 		writer := pl.trust.Roster().Get(a.Writer)
 		// A disk that is put back often starts with the date of its image. The step to the right one must not end the wait.
 		expired := pl.local.Since(a.At).Abs() > wire.Retention && pl.age()-a.Age > wire.Retention.Milliseconds()
-		return writer == nil || writer.Standing() != membership.Removed || expired
+		return expired || !a.isInherited() && (writer == nil || writer.Standing() != membership.Removed)
 	})
 }
 
-// AbandonedBy returns the one of those that has a link key, or nil.
-func (pl *Places) AbandonedBy(key format.PublicKey) *Abandoned {
-	for _, a := range pl.Abandoned() {
-		if pl.trust.Roster().Get(a.Writer).LinkDH == key {
-			return a
-		}
-	}
-	return nil
+// Abandoned returns those that are still to be read, and whose writers are known.
+func (pl *Places) Abandoned() []*Abandoned {
+	return slices.DeleteFunc(pl.unexpired(), func(a *Abandoned) bool { return pl.trust.Roster().Get(a.Writer) == nil })
+}
+
+// IsAbandonedKey reports whether a link key is needed to read one, now or later.
+func (pl *Places) IsAbandonedKey(key format.PublicKey) bool {
+	return slices.ContainsFunc(pl.unexpired(), func(a *Abandoned) bool {
+		return a.Link == key || !a.isInherited() && pl.trust.Roster().Get(a.Writer).LinkDH == key
+	})
 }
 
 // PlacesOfAbandoned returns where the slots may be: where the folder was, and where a removal that it had forgotten took it.
 func (pl *Places) PlacesOfAbandoned(a *Abandoned) []crypt.Secret {
-	secrets := []crypt.Secret{pl.secret}
+	secrets, forgotten := []crypt.Secret{pl.secret}, 1
+	if a.isInherited() {
+		forgotten = maxFormer // The new store cannot tell those from the ones that came after the writer's last visit.
+	}
 	for _, r := range pl.trust.LatestFirst(pl.trust.Roster().Of(format.Remove)) {
 		switch {
 		case !r.Whole():
+		case a.isInherited() && slices.ContainsFunc(r.Op.Cuts, func(c format.Cut) bool { return c.Device == a.Writer }):
 		case r.Hash == a.Removal:
 			secrets[0] = addressSecret(r)
-		case len(secrets) == 1 && pl.trust.Get(r.Hash).Pos > a.Pos && r.Time < a.At:
+		case len(secrets) <= forgotten && pl.trust.Get(r.Hash).Pos > a.Pos && r.Time < a.At:
 			secrets = append(secrets, addressSecret(r))
 		}
 	}
@@ -122,6 +179,6 @@ func (pl *Places) SetUnread(a *Abandoned, box wire.Name, left []wire.Mark) {
 
 // ForgetAbandoned says that enough boxes have been read.
 func (pl *Places) ForgetAbandoned(a *Abandoned) {
-	pl.state.Abandoned = slices.DeleteFunc(pl.Abandoned(), func(o *Abandoned) bool { return o == a })
+	pl.state.Abandoned = slices.DeleteFunc(pl.unexpired(), func(o *Abandoned) bool { return o == a })
 	pl.local.Tx.Mark(txn.State | txn.Upkeep)
 }
