@@ -221,3 +221,32 @@ func TestUpgradedDevicesThatTakeTurnsAreInStep(t *testing.T) {
 		}
 	})
 }
+
+// The earlier release cannot read what the later one has left in their slot. Whichever device is next upgraded or synced gets it.
+func TestADiskThatGoesBackToAnEarlierReleaseKeepsItsLeftEdit(t *testing.T) {
+	t.Parallel()
+	for _, first := range []string{"laptop", "phone"} {
+		t.Run(first, func(t *testing.T) {
+			release := gated[len(gated)-1]
+			v, all := newVault(t, release, "laptop", "phone")
+			laptop, phone := all[0], all[1]
+			v.ok(os.CopyFS(v.path("copy"), os.DirFS(v.path("laptop"))))
+			v.serve(today)
+			laptop.upgrade()
+			laptop.set("bank", "left")
+			laptop.sync()
+
+			v.ok(os.RemoveAll(v.path("laptop")))
+			v.ok(os.Rename(v.path("copy"), v.path("laptop")))
+			laptop.release = release
+			laptop.sync()
+
+			reader := map[string]*device{"laptop": laptop, "phone": phone}[first]
+			reader.upgrade()
+			reader.sync()
+			if got, stderr, _ := reader.run("", "get", "bank"); strings.TrimSpace(got) != "left" {
+				t.Errorf("%s has %q: %s", first, got, stderr)
+			}
+		})
+	}
+}

@@ -62,7 +62,7 @@ func NewBoxes(store Store, key ed25519.PrivateKey, random io.Reader, quota int) 
 	switch {
 	case err != nil:
 		return nil, err
-	case version == nil || bytes.Equal(version, []byte{1}):
+	case version == nil || bytes.Equal(version, []byte{1}) || bytes.Equal(version, []byte{2}):
 		err = store.Apply([]Write{{Key: versionKey(), Value: []byte{storeVersion}}})
 	case !bytes.Equal(version, []byte{storeVersion}):
 		err = fmt.Errorf("%w: it has format %d, and this program reads format %d", errFormat, version, storeVersion)

@@ -293,3 +293,27 @@ func FuzzIndex(f *testing.F) {
 		}
 	})
 }
+
+func TestAGuardedSlotRefusesAnEarlierRelease(t *testing.T) {
+	guarded := func(counter uint64, parts ...wire.Part) *wire.CheckIn {
+		c := deposit(testBox, 1, counter, 100, parts...)
+		c.Keep = append(c.Keep, wire.Guard)
+		return c
+	}
+	store := &MemStore{}
+	b := newTestBoxes(t, store, 0)
+	accepted(t, b.CheckIn(epoch, testBox, deposit(testBox, 1, 1, 100, newPart(1, 10)), Ample()).Reply)
+	accepted(t, b.CheckIn(epoch, testBox, deposit(testBox, 1, 2, 100, newPart(2, 10)), Ample()).Reply)
+	if reply := accepted(t, b.CheckIn(epoch, testBox, guarded(3, newPart(3, 10)), Ample()).Reply); len(reply.Missing) > 0 {
+		t.Fatalf("missing: %v", reply.Missing)
+	}
+	b, before := newTestBoxes(t, store, 0), store.Clone()
+	refused(t, b.CheckIn(epoch, testBox, deposit(testBox, 1, 4, 100), Ample()).Reply, wire.RefusedFull)
+	if !reflect.DeepEqual(store, before) {
+		t.Fatal("the store changed")
+	}
+	// The guard ends when the parts expire, or their writer drops them.
+	accepted(t, newTestBoxes(t, before, 0).CheckIn(epoch.Add(wire.Retention), testBox, deposit(testBox, 1, 4, 100), Ample()).Reply)
+	accepted(t, b.CheckIn(epoch, testBox, guarded(4), Ample()).Reply)
+	accepted(t, b.CheckIn(epoch, testBox, deposit(testBox, 1, 5, 100), Ample()).Reply)
+}

@@ -121,6 +121,9 @@ func (d *draft) checkIn(now time.Time, box wire.Name, c *wire.CheckIn, room Room
 		return full(wire.LimitBox)
 	}
 	if !exists || c.Slot.Counter > x.slots[i].counter {
+		if exists && x.slots[i].guards(now.Unix()) && !slices.Contains(c.Keep, wire.Guard) {
+			return full(wire.LimitBox)
+		}
 		if r = d.deposit(now.Unix(), box, x, c, room); !r.Wrote {
 			return r
 		}
@@ -139,7 +142,7 @@ func (d *draft) checkIn(now time.Time, box wire.Name, c *wire.CheckIn, room Room
 		return fail(err)
 	}
 	for _, id := range c.Keep {
-		if x.entry(request.Own).held(id, now.Unix()).size == 0 {
+		if id != wire.Guard && x.entry(request.Own).held(id, now.Unix()).size == 0 {
 			reply.Missing = append(reply.Missing, id)
 		}
 	}
@@ -160,6 +163,7 @@ func (d *draft) deposit(now int64, box wire.Name, x *index, c *wire.CheckIn, roo
 	}
 	e := &x.slots[i]
 	e.counter, e.digest, e.head = c.Slot.Counter, [8]byte(c.Slot.Digest[:]), item{now, len(c.Slot.Head)}
+	e.guarded = slices.Contains(c.Keep, wire.Guard)
 	writes, err := d.erase(now, box, x)
 	if err != nil {
 		return fail(err)

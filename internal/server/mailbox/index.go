@@ -23,14 +23,16 @@ import (
 //
 // The top bit of a part's size says that it is in blocks. The next says that
 // the counter[8] of the check-in that brought it follows. Version 1 set neither,
-// and is otherwise the same.
+// and is otherwise the same. The top bit of a head's size says that its check-in
+// named wire.Guard. Version 2 never set it.
 const (
-	storeVersion = 2
+	storeVersion = 3
 
 	// partBlock bounds what appending a range writes anew, and what fetching one reads in vain.
 	partBlock   = 64 << 10
 	inBlocksBit = 0x80
 	counterBit  = 0x40
+	guardedBit  = 0x80
 
 	entrySize      = 32 + 8 + 8 + 8 + 4 + 2
 	partSize       = 8 + 8 + 4
@@ -66,6 +68,7 @@ type entry struct {
 	counter uint64
 	digest  [8]byte
 	head    item // its size is zero once it has been erased
+	guarded bool // its check-in named wire.Guard
 	parts   []part
 }
 
@@ -99,6 +102,11 @@ func (e *entry) held(id wire.PartID, now int64) part {
 		return e.parts[i]
 	}
 	return part{id: id}
+}
+
+// guards reports whether a check-in must name wire.Guard.
+func (e *entry) guards(now int64) bool {
+	return e.guarded && slices.ContainsFunc(e.parts, func(p part) bool { return p.live(now) })
 }
 
 func (e *entry) partBytes() (n int) {
@@ -172,7 +180,10 @@ func (x *index) encode() []byte {
 	for i := range x.slots {
 		e := &x.slots[i]
 		b = append(binary.BigEndian.AppendUint64(append(b, e.key[:]...), e.counter), e.digest[:]...)
-		b = binary.BigEndian.AppendUint16(e.head.appendTo(b), uint16(len(e.parts)))
+		if b = e.head.appendTo(b); e.guarded {
+			b[len(b)-4] |= guardedBit
+		}
+		b = binary.BigEndian.AppendUint16(b, uint16(len(e.parts)))
 		for _, p := range e.parts {
 			b = p.appendTo(b)
 		}
@@ -189,7 +200,9 @@ func decodeIndex(b []byte) (*index, error) {
 		if len(b) < entrySize {
 			return nil, errDamagedBox
 		}
-		e := entry{key: wire.Key(b), counter: binary.BigEndian.Uint64(b[32:]), digest: [8]byte(b[40:]), head: decodeItem(b[48:])}
+		head := [12]byte(b[48:])
+		head[8] &^= guardedBit
+		e := entry{key: wire.Key(b), counter: binary.BigEndian.Uint64(b[32:]), digest: [8]byte(b[40:]), head: decodeItem(head[:]), guarded: b[56]&guardedBit != 0}
 		parts := int(binary.BigEndian.Uint16(b[60:]))
 		b = b[entrySize:]
 		for range parts {

@@ -13,6 +13,9 @@ import (
 	"keystead.example/keystead/internal/vault/replica"
 )
 
+// maxKept is how many parts a check-in can name beside wire.Guard.
+const maxKept = wire.MaxParts - 1
+
 // maxDismissals bounds the removed devices for which a slot holds word.
 const maxDismissals = wire.MaxParts / 8
 
@@ -245,7 +248,7 @@ func (b *Mailbox) CheckIn(w Write) *wire.CheckIn {
 
 	read := b.Read(false, false)
 	read.Have[0].Counter = x.replica.Rollback.Counter() + b.offset(x.replica.ID()) // The slot that is written here need not be shown.
-	request := &wire.CheckIn{Have: read.Have, Follows: read.Follows, Nonce: read.Nonce, Notify: w.Notify}
+	request := &wire.CheckIn{Keep: []wire.PartID{wire.Guard}, Have: read.Have, Follows: read.Follows, Nonce: read.Nonce, Notify: w.Notify}
 	b.keepSuperseded(w, request, letter, s)
 	b.addDismissals(request)
 	b.addReplies(request, w.Plan)

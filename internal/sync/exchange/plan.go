@@ -72,7 +72,7 @@ func (x *Exchange) Plan(peers []*replica.Peer, quota int) *Plan {
 		// A peer may have the acts already, and be unable to show it. So only the part after them is sure to help.
 		claims = append(claims, &claim{queue: queue, least: min(len(first)+1, len(queue))})
 	}
-	plan, taken := new(Plan), share(claims, quota, wire.MaxParts-maxDismissals-maxReplies)
+	plan, taken := new(Plan), share(claims, quota, maxKept-maxDismissals-maxReplies)
 	for _, page := range slices.Concat(acts, revisions) {
 		if slices.Contains(taken, page) {
 			plan.Parts = append(plan.Parts, page)

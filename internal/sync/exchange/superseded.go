@@ -115,7 +115,7 @@ func (s *space) take(size uint32) bool {
 
 // spaceBeside returns what is left beside some parts of a plan.
 func (b *Mailbox) spaceBeside(plan *Plan, counts func(*Part) bool) space {
-	left := space{b.Room(), wire.MaxParts - len(b.dismissed()) - maxReplies}
+	left := space{b.Room(), maxKept - len(b.dismissed()) - maxReplies}
 	for _, p := range plan.Parts {
 		if counts(p) {
 			left.take(p.Size)
