@@ -13,6 +13,7 @@ State: fixed
 
 **Fix.** A device that is not paired keeps its parts, and goes on offering them. A new store inherits the old link keys and their slots, and reads those once it has joined, by the code that `renew` uses. So the edit is held, at the first `sync` after `join`.
 A slot whose counter the old store had accounted for is passed over, so a folder that was never restored fetches no page.
+A draft kept one such counter for all mailboxes. A disk that is put back unnoticed can count past it in another mailbox, so each has its own (`a-rejoined-folder-reads-a-slot-whose-counter-it-has-used-again`).
 
 | Option | Why not |
 |---|---|

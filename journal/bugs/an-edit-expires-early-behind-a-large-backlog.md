@@ -16,7 +16,7 @@ State: open
 
 **What failed.** Pages in check-ins held up the next password on a slow link by 46 to over 100 s.
 Ranges would not, and were ruled out by reading: the first range replaces the page, so a visit that is cut short would spoil a deposit that was whole. `renewal-cut-short-loses-nothing` and `renewal-holds-up-no-password` guard against both.
-A mailbox that renewed what a check-in keeps would break its promise of seven days at most. Untried: a second copy under another key, which needs twice the quota.
+A mailbox that renewed what a check-in keeps would break its promise of seven days at most. Untried: a second copy under another key, which would need room for only one more page at a time, as [a regrouping](a-check-in-drops-a-left-edit.md) does.
 
 **Test.** `known/edit-expires-behind-a-backlog-on-a-slow-link`, expected to fail.
 

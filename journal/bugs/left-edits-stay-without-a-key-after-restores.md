@@ -24,3 +24,15 @@ Fresh seeds on the real programs, with the same harnesses. They follow the produ
 
 In four of the five (61111, 61112, 61216, 61230) the author and at least one device that had synced were both put back. In the fifth (61056) the harness names only the author, but the story shows the other device syncing twice and then being put back too.
 So all five may be the limit in which the restores erase every copy. That was not proved for any, since the harness does not record when a slot was emptied.
+
+## An attempt to trace them, at 4cb3007e
+
+The runs' flags had not been recorded, and a seed names a story only together with those. So **none of the six was replayed for certain**. Their seeds were run with several weights of restores, with and without new keys, and the harness now noted after each `sync` and restore which records each disk showed or held.
+
+Six runs ended with a loss, on the seeds 59516, 61056, 61112 and 61216. The harness prints one lost record of each run. For each of those, every device that was paired at the end had had the record, and was then put back to a copy without it.
+In five, both had synced again between getting it and the first restore, which is when an author empties its slots. That is [the limit](../a-slot-is-left-only-when-all-is-kept.md). In the sixth (61216, with new keys) the author did not sync for 7.8 days, so its deposit had expired before both were put back.
+
+That run had the doubt `no-key` for a while, until the two had met. No run ended with it, so that case is still not traced, and nothing was changed for it. A guess: a grant is deposited like any revision until every peer has confirmed it. One that all have confirmed and then forgotten is in no slot, while a later edit under its key is.
+Leaving each edit's grant beside it would mend that, at a kilobyte or more for each deposit. That was not tried.
+
+The three runs with `unopened` were not replayed either, since their seeds were not recorded.

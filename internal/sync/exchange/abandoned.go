@@ -48,7 +48,7 @@ func (b *Mailbox) noteAbandoned(answer Answer, slots map[format.PublicKey][]*wir
 			continue
 		}
 		for _, s := range slots[r.Roster().Get(a.Writer).LinkDH] {
-			if !shown && s.Counter > a.Known+b.offset(a.Writer) {
+			if !shown && s.Counter > a.Known[box]+b.offset(a.Writer) {
 				left = append(left, s.Mark())
 			}
 			if slices.Contains(left, s.Mark()) && !slices.ContainsFunc(b.abandoned, func(in *inheritance) bool { return in.mark == s.Mark() }) {

@@ -30,9 +30,8 @@ func (rj *Rejoiner) CanBequeath() error {
 func (rj *Rejoiner) Inherit(earlier View, commit func([]kv.Write) error) error {
 	old := earlier.rejoiner()
 	old.replica.Review()
-	leases := old.ownLeases()
-	rj.unread.SucceedKeys(old.unread.OwnLinkKeys(), leases)
-	rj.places.InheritAbandoned(old.places, leases[old.local.ID])
+	rj.unread.SucceedKeys(old.unread.OwnLinkKeys(), old.ownLeases())
+	rj.places.InheritAbandoned(old.places, old.rollback.OwnDeposits())
 	rj.replica.KeepEarlierKeys(old.replica.OpeningKeys())
 	keys := old.InheritedKeys(old.replica.Secrets())
 	spare := crypt.NewSecret(rj.rand)

@@ -2,6 +2,7 @@ package rollback
 
 import (
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/peering/peers"
 	"keystead.example/keystead/internal/vault/txn"
 )
@@ -53,6 +54,15 @@ func (rb *Watch) IsAnswered() bool {
 
 // DepositedUpTo returns a counter that no deposit of this folder's has passed, as of its start.
 func (rb *Watch) DepositedUpTo() uint64 { return rb.boxes.ResumedAnywhere() }
+
+// OwnDeposits returns such a counter for each mailbox that is remembered. A disk that was put back unnoticed may have counted
+// past a deposit in one that it has not read since. It returns none after a leap, which has passed another folder's counters.
+func (rb *Watch) OwnDeposits() map[wire.Name]uint64 {
+	if rb.local.IsRestored() || rb.MetCopy() {
+		return nil
+	}
+	return rb.boxes.ResumedInEach()
+}
 
 // EndLease makes the next statement take a new lease.
 func (rb *Watch) EndLease() { rb.counter = max(rb.counter, rb.state.Lease) }

@@ -39,6 +39,15 @@ func (bx *Boxes) ResumedAnywhere() uint64 {
 	return highest
 }
 
+// ResumedInEach is Resumed for each mailbox that is remembered.
+func (bx *Boxes) ResumedInEach() map[wire.Name]uint64 {
+	each := map[wire.Name]uint64{}
+	for name, b := range bx.state.Boxes {
+		each[name] = bx.resumedIn(b)
+	}
+	return each
+}
+
 func (bx *Boxes) resumedIn(b *Box) uint64 {
 	if from := cmp.Or(b.Undeposited, bx.state.Undeposited); from != 0 && from != withinLease {
 		return from - 1

@@ -32,8 +32,8 @@ type Abandoned struct {
 	Read bool `cbor:"7,keyasint,omitempty"`
 	// Link is the writer's link key, if the folder has been paired again since. The new store may not know the writer yet.
 	Link format.PublicKey `cbor:"9,keyasint,omitzero"`
-	// Known is a counter of the writer's, up to which no deposit has anything that the earlier store lacked.
-	Known uint64 `cbor:"10,keyasint,omitempty"`
+	// Known has, for some boxes, a counter of the writer's up to which no deposit has anything that the earlier store lacked.
+	Known map[wire.Name]uint64 `cbor:"10,keyasint,omitempty"`
 }
 
 // isInherited reports whether it comes from the folder's earlier store.
@@ -79,7 +79,7 @@ func (pl *Places) NoteAbandoned() {
 
 // InheritAbandoned takes over the slots of the folder's earlier store, and those that it had yet to read.
 // known is as in Abandoned, for that store's last keys.
-func (pl *Places) InheritAbandoned(old *Places, known uint64) {
+func (pl *Places) InheritAbandoned(old *Places, known map[wire.Name]uint64) {
 	all := old.unexpired()
 	if old.hasSlots() {
 		all = append(all, old.ownSlots())
