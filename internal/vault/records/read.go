@@ -94,6 +94,9 @@ func (c *Change) UnknownWrites() uint64 { return c.unknown }
 // Spent reports whether all its writes are dead.
 func (c *Change) Spent() bool { return c.spent }
 
+// Outdated reports whether it is a copy that has given way to its original, or to what replaced that.
+func (c *Change) Outdated() bool { return c.outdated }
+
 // Unproven reports whether it is bare or salvaged, and has not come as it was written.
 func (c *Change) Unproven() bool { return c.unproven }
 
