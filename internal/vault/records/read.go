@@ -97,6 +97,9 @@ func (c *Change) Spent() bool { return c.spent }
 // Outdated reports whether it is a copy that has given way to its original, or to what replaced that.
 func (c *Change) Outdated() bool { return c.outdated }
 
+// Void reports whether it is a copy of what a purge has erased.
+func (c *Change) Void() bool { return c.void }
+
 // Unproven reports whether it is bare or salvaged, and has not come as it was written.
 func (c *Change) Unproven() bool { return c.unproven }
 

@@ -59,7 +59,7 @@ const (
 	WriteChunks  = 2
 	WriteRedate  = 4    // it dates a record that has outlived a purge, and is no creation
 	WriteRival   = 4    // under any other key: an import sets it beside the record's own value, which stays the one shown
-	WriteFiller  = 8    // a move made it up, to end old values or to name a held record; a reserve with it is held
+	WriteFiller  = 8    // a move made it up, to end old values or to keep a record as it was shown; a reserve with it is held
 	WriteRevives = 16   // it copies a purged write, or up to release 0.7.0 a reserve, so the owner wants the value in spite of a purge
 	WriteInLine  = 32   // it is of a move, and its author had seen the parent's write that it replaces
 	WriteWasHeld = 64   // it is the past reserve of a value that was never accepted

@@ -117,12 +117,20 @@ func (a *accepting) withMarks(values []records.Write) (all []records.Write) {
 	}
 	for _, c := range a.held {
 		for _, w := range c.AppendLive(nil) {
-			if picked[w.Slot()] || !w.Notable() && !w.NamesChanges() && w.Flags&codec.WriteFiller == 0 && (!w.IsReserve() || a.State.HasChunks(w)) && parts[part{c.Source().Edit, c.Header().Record}] {
+			if picked[w.Slot()] || a.goesAlong(w) && parts[part{c.Source().Edit, c.Header().Record}] {
 				all = append(all, w)
 			}
 		}
 	}
 	return all
+}
+
+// goesAlong reports whether a held write is bookkeeping that is accepted with its edit's values.
+func (a *accepting) goesAlong(w records.Write) bool {
+	if w.IsReserve() {
+		return a.State.HasChunks(w) && !w.Of.Void() // A void one would bring back a purged value.
+	}
+	return !w.Notable() && !w.NamesChanges() && w.Flags&codec.WriteFiller == 0
 }
 
 // inPlaceOf returns the applied changes that a held write's successor has to replace: the write's

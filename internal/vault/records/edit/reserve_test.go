@@ -216,3 +216,25 @@ func TestEditingARecordOfReservesLeavesItsPathToTheLiveOne(t *testing.T) {
 	a.Want("site", "password", "live")
 	a.Want(rival, "password", "typed")
 }
+
+// A restore drops the reserves that it writes anew, so its acceptance must not leave the new ones behind.
+func TestAFollowersReserveOutlivesARestoreThatIsAccepted(t *testing.T) {
+	a, b := recordstest.Pair(t)
+	a.Save(edit.Draft(a.State, a.Now, a.Random, func(e *edit.Editor) error {
+		reserve := codec.FieldCell("password", "brought").Reserve()
+		reserve.Flags = codec.WriteFiller
+		e.Emit(e.Header(a.Lookup("site").ID(), 1), []edit.Staged{{Cell: reserve, Fresh: true}}, nil)
+		return nil
+	}))
+	a.Remove("site")
+	recordstest.Meet(a, b)
+	seq := b.Seq
+	b.Restore("site")
+	recordstest.Meet(a, b)
+	a.Hold(b, seq)
+	a.Accept(slices.DeleteFunc(a.Held(), func(v records.Value) bool { return v.Field != records.FieldState })...)
+	recordstest.Equal(t, "held", recordstest.Texts(a.Held()), []string{"brought"})
+	a.Accept(a.Held()...)
+	a.Want("site", "username", "me", "password", "first")
+	recordstest.Equal(t, "history has it", inHistory(a, "brought"), true)
+}

@@ -245,16 +245,21 @@ func (m *mover) sortOut(r *records.Merged) (old, current []records.Write) {
 			old = append(old, w.Plain())
 		}
 	}
+	// These share a change with a real write. Without the flag, a follower would not know that write again.
+	makeUp := func(c codec.Cell) {
+		c.Flags |= codec.WriteFiller
+		current = append(current, records.Write{Cell: c, Of: h[0].Of})
+	}
 	if r.Visible() && !h.Has(codec.KeyPath) && !h.Has(codec.KeyState) {
-		current = append(current, records.Write{Cell: codec.Cell{Key: codec.KeyPath, Value: r.Path(), Prior: 1}, Of: h[0].Of})
+		makeUp(codec.Cell{Key: codec.KeyPath, Value: r.Path(), Prior: 1})
 	}
 	if r.Hollow() && !slices.ContainsFunc(current, func(w records.Write) bool { return w.IsReserve() && !w.Unset() }) {
 		date := codec.CreatedCell(m.from.ShownAge(r)) // The reserves that kept it in sight were all of discarded values.
 		date.Flags = codec.WriteRedate
-		current = append(current, records.Write{Cell: date, Of: h[0].Of})
+		makeUp(date)
 	}
 	if r.Remnant() && !h.Has(codec.KeyState) {
-		current = append(current, records.Write{Cell: codec.StateCell(codec.StateTrashed), Of: h[0].Of})
+		makeUp(codec.StateCell(codec.StateTrashed))
 	}
 	return old, current
 }
