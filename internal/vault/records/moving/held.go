@@ -95,11 +95,19 @@ func (b *bringing) news(r *records.Merged, had tickets) []records.Write {
 	return slices.DeleteFunc(news, func(w records.Write) bool { return !edits[w.Of.Source().Edit] && !b.alone[w.Slot()] })
 }
 
-// withErasedMarks adds the marks that a purge of the history has taken from some values. Only its mark lets an edit beat a delete.
+// withErasedMarks adds the marks and ties that a purge of the history has taken from some values. Only its mark lets an edit
+// beat a delete, and without its ties it would part the twins whose paths it replaces.
 func (b *bringing) withErasedMarks(r *records.Merged, writes []records.Write) (all []records.Write) {
 	for i, w := range writes {
 		if all = append(all, w); !w.Of.PastErased() || !w.Of.Applied() || i > 0 && writes[i-1].Of == w.Of {
 			continue
+		}
+		for tie := range b.relics[w.Of.ID()].Writes() {
+			if _, ties := tie.Tie(); ties {
+				if own, ok := w.Of.Find(tie.Key); !ok || !r.Remembers(own) {
+					all = append(all, tie)
+				}
+			}
 		}
 		if own, ok := w.Of.Find(codec.KeyState); ok && r.Remembers(own) {
 			continue
