@@ -23,6 +23,53 @@ A purge erases what a reserve's value had replaced, and what had replaced it. So
 
 The mends: a replaced held acceptance shares the fate of its original, also a discard. An undo brings back an acceptance that the undone edit had outdated. A move keeps a record whose only reserves are of discarded values. The mark by which a save settles an unlisted removal makes no purge wait.
 
+## Fresh sweeps
+
+All on the merge alone. But for the first row, one script in eight is of the longer kind, and the rest are dense. The old code failed 8 of 199,000 such scripts; that was not measured again.
+
+| Code | First seed | Scripts | Failed |
+|---|---|--:|---|
+| The first step; every second script is of the longer kind | 100000001 | 97,000 | 0 |
+| The first two | 110000001 | 200,000 | 4: two `trash`, `move`, `unsettled` |
+| And the four mends | 120000001 | 1,000,000 | 14: **one `revived`, one `unpurged`**, five `housekeeping`, three `trash`, two `move`, two `doubled` |
+| And those two mended, both `move`, and one `housekeeping` | 150000001 | 121,000 | 3: `path`, `trash`, `twice` |
+
+The [`revived`](bugs/a-follower-does-not-know-a-value-that-a-move-gave-a-path.md) and the [`unpurged`](bugs/a-void-reserve-comes-back.md) script fail on the old code too, and so does the `doubled` one that I tried. There a follower now brings the ties of twins that a purge of the history had taken.
+Two values in a million is about what another million may find, so none is proved absent. `-near` now draws from the mended scripts too, and shrinks what fails. In 72,000 such scripts it found one more value, the void reserve in a move.
+
+## Wrong guesses
+
+- My mend for a replaced held acceptance hid its value from the history, but a move still took the reserve of that. It caused both failures of the kind `move` in the million.
+- I marked a follower's reserve with the flag of made-up writes, which an acceptance skips. Accepting a held restore would then have dropped the reserve and left its new copy behind. No sweep found that; I saw it when I listed the flag's readers. `TestAFollowersReserveOutlivesARestoreThatIsAccepted` failed until it was mended.
+- I expected to need a wait for all saves, or for acceptances. No sample of a value asks for either.
+
+## A second reading of the samples that were blamed on the model
+
+By another model, on the old code. The earlier entry does not name them, so I read five that fit its words. All five pass now, and the model's demands on present values are the same or stricter.
+
+| Sample | Verdict |
+|---|---|
+| A reserve is accepted into a field that was empty (`accept 0 11; accept 0`) | The model was wrong by the old meaning, as far as the script shows: the owner got what was listed |
+| The same, but an applied `unset` had seen the value (three scripts) | **The product was wrong.** Accepting all made a removed password current, and an acceptance must revive nothing |
+| `lost`: an acceptance crosses a purge that had the held value in sight | The model was wrong. A copy shares its original's fate |
+
+I blame the model for two of the open samples of the kind `trash`, and left it as it is. When only `@state` is accepted, it also accepts the marks of held undos, which the product does not list.
+
+## Changed tests
+
+These have had no second reader.
+
+| Change | Why it is as strict |
+|---|---|
+| The model: accepting a reserve writes no value, and names no record | The meaning has changed. Any reserve that becomes current now fails as `revived`. The rules that made two acceptances one are gone, and so is the one place where the product told the model whether a reserve was a present one |
+| The model: an undo no longer holds a reserve again | It writes none. A value that a restore has kept must still be in the history or held |
+| The model demands the refusal of a purge of the history while a device lacks another's edit | A new demand |
+| The merge's property test no longer adds stranded reserves to both sides of "accepting all is like syncing" | It compares present values, and a reserve is none |
+| Tests of crossed restores, the stored story of 0.5.0 and the transcript `trash_crossed` restore from the history in place of accepting | They demand the same values afterwards, and the same old ones |
+| Gone: discarding stranded reserves, their conflict after an acceptance, and the undo that held one again | So are those steps. In their place: both purges erase them, both sides of a conflict are in the history, and an undo leaves them there |
+| `TestAPurgedPasswordOfARemovedAuthorCanReturn` removes the author from an old disk | The wait refuses its earlier script. The assertions are the same |
+| The transcript `undo_purged_history` removes an absent device first | The same wait. The assertions are the same |
+
 ## The price
 
 - After a crossed restore the owner picks the values from `history`, where `held accept --all` did it. They are listed newest first by their authors' clocks. Nothing says which were present, or in conflict, or that a field had been removed.

@@ -4,9 +4,9 @@ State: open
 
 **Found by** a model, with [random scripts of commands](../a-model-of-every-command.md) in memory.
 
-**How it shows now.** About one fresh script in 15,000 to 30,000 fails, most of them dense. [The causes are sorted](../causes-of-rejected-scripts.md), with what was tried and what to try next.
-Most often a replaced value stands in conflict with its successor after the owner has accepted both, and it may be the one that is shown. A purged old value can be in the history again, a discarded one held again, or a record have the wrong path or be out of the trash. A purge can wait when it need not.
-One sample is of the kind `lost`, and there a purge had seen the value. Each long run so far has found a loss, so others are likely.
+**How it shows now.** About one fresh script in 70,000 fails, most of them dense. [The last sweeps](../reserves-only-join-the-history.md#fresh-sweeps) have the counts, and [an earlier entry](../causes-of-rejected-scripts.md) the causes.
+No open sample loses, revives or fails to purge a value. A record is in conflict where it should be in the trash, or once the reverse. It has the wrong one of two paths, a conflict shows its other side, or an old value that was accepted is held again.
+Most take an acceptance of part of an edit, or a purge of the history that has erased the marks which order a delete and an edit. The last million scripts found one revived and one unpurged value. Both are mended, and others are not ruled out.
 
     go test ./lab/edits -run Seeds -dense -first 60000001 -seeds 100000 -replicas 0 -timeout 0
 
