@@ -7,26 +7,31 @@ export SOURCE_DATE_EPOCH ?= $(shell git log -1 --format=%ct 2>/dev/null)
 
 VERSION := $(shell sed -n 's/^const Number = "\(.*\)"$$/\1/p' internal/release/release.go)
 DIST ?= dist
+BROTLI_QUALITY ?= 9
 PLATFORMS ?= linux-amd64 linux-arm64 linux-arm darwin-amd64 darwin-arm64 windows-amd64 windows-arm64
 MOBILE := android-arm64 android-arm android-amd64 ios-arm64
 PROGRAMS := keystead keystead-server
 
 # A Windows process cannot start itself again with the setting that overwrites freed memory, so it is built in.
 wipe = -X runtime.godebugDefault=clobberfree=1
-build = go build -trimpath -ldflags '-s -w$(if $(filter windows,$(or $(os),$(shell go env GOOS))), $(wipe))'
+build = go build -tags webapp -trimpath -ldflags '-s -w$(if $(filter windows,$(or $(os),$(shell go env GOOS))), $(wipe))'
 os = $(word 1,$(subst -, ,$*))
 arch = $(word 2,$(subst -, ,$*))
 target = GOOS=$(os) GOARCH=$(arch)
 
-.PHONY: all dist dist-start cross browser clean
+.PHONY: all wasm dist dist-start cross browser clean
 
-all:
+all: wasm
 	$(build) -o bin/ $(PROGRAMS:%=./cmd/%)
+
+# The browser's device, which the tag webapp embeds in keystead. A quality of 11 is a tenth smaller, and takes minutes.
+wasm:
+	GOOS= GOARCH= go run ./packaging/wasm -quality $(BROTLI_QUALITY) internal/app/webapp/built
 
 dist: $(PLATFORMS:%=dist-%) $(patsubst linux-%,deb-%,$(filter linux-%,$(PLATFORMS)))
 	cd $(DIST) && shasum -a 256 keystead* NOTICES > SHA256SUMS
 
-dist-start:
+dist-start: wasm
 	mkdir -p $(DIST)
 	rm -f $(DIST)/keystead* $(DIST)/SHA256SUMS
 	packaging/notices > $(DIST)/NOTICES
@@ -48,10 +53,10 @@ cross-%:
 mobile-%:
 	$(target) go build -trimpath . ./mobile
 
-# The library for a browser, which has a store of its own.
+# The device for a browser, which has a store of its own.
 browser:
-	GOOS=js GOARCH=wasm go build -trimpath .
-	! GOOS=js GOARCH=wasm go list -deps . | grep bbolt
+	GOOS=js GOARCH=wasm go build -trimpath -o /dev/null ./cmd/keystead-wasm
+	! GOOS=js GOARCH=wasm go list -deps ./cmd/keystead-wasm | grep bbolt
 
 clean:
-	rm -rf bin dist
+	rm -rf bin dist internal/app/webapp/built

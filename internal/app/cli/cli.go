@@ -107,7 +107,7 @@ func (a *app) root() *cobra.Command {
 		}
 	}
 	cobra.EnableCommandSorting = false
-	group("Without a terminal", a.uiCmd())
+	group("Without a terminal", a.uiCmd(), a.webCmd())
 	group("Devices", a.initCmd(), a.inviteCmd(), a.joinCmd(), a.devicesCmd(), a.passphraseCmd())
 	group("Records", a.addCmd(), a.setCmd(), a.getCmd(), a.showCmd(), a.listing(a.lsCmd()), a.listing(a.searchCmd()), a.editCmd(), a.generateCmd(),
 		a.totpCmd(), a.mvCmd(), a.rmCmd(), a.archiveCmd(), a.attachCmd(), a.attachmentCmd(), a.auditCmd())

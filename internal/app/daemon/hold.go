@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"keystead.example/keystead/internal/host/sleep"
 )
 
 // leastPatience keeps a very short auto-lock time from failing a command between two of its own steps.
@@ -27,7 +29,7 @@ func (h *hold) left() (_ time.Duration, limited bool) {
 	if h.idleLimit == 0 || h.waitsFrom.IsZero() {
 		return 0, false
 	}
-	return max(h.idleLimit, leastPatience) - idleSince(h.waitsFrom), true
+	return max(h.idleLimit, leastPatience) - sleep.Since(h.waitsFrom), true
 }
 
 func (h *hold) overdue() bool {

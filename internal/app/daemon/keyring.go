@@ -10,6 +10,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/bell"
+	"keystead.example/keystead/internal/host/sleep"
 )
 
 // idleCheck bounds how long keys stay in memory after the machine wakes from a
@@ -143,7 +144,7 @@ func (k *keyring) arm() {
 	}
 	var waits []time.Duration
 	if k.shared && k.idleLimit > 0 {
-		waits = append(waits, k.idleLimit-idleSince(k.lastUse))
+		waits = append(waits, k.idleLimit-sleep.Since(k.lastUse))
 	}
 	for h := range k.holds {
 		if left, limited := h.left(); limited {
@@ -171,13 +172,8 @@ func (k *keyring) autoLock() {
 	})
 }
 
-// idleSince goes by whichever clock has moved further: one stops during sleep and the other can be set back.
-func idleSince(use time.Time) time.Duration {
-	return max(time.Since(use), time.Since(use.Round(0)))
-}
-
 func (k *keyring) openToAll() bool {
-	return k.shared && (k.idleLimit == 0 || idleSince(k.lastUse) < k.idleLimit)
+	return k.shared && (k.idleLimit == 0 || sleep.Since(k.lastUse) < k.idleLimit)
 }
 
 // locked reports whether a session without a lease would be refused.

@@ -71,12 +71,15 @@ func (c *call) run(name string, body io.Reader) (string, error) {
 		return "", err
 	}
 	c.file = file
-	list := plain
-	if guarded.has(name) {
+	list, offered := plain, c.offered[name]
+	if guarded.has(name) || offered.guarded {
 		if err := c.client.CheckPassphrase(c.ctx, []byte(in.Passphrase)); err != nil {
 			return "", err
 		}
 		list = guarded
+	}
+	if offered.run != nil {
+		return offered.run(c, string(in.Input))
 	}
 	if own, ok := list.own[name]; ok {
 		return own(c, string(in.Input))

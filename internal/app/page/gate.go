@@ -12,11 +12,6 @@ import (
 	"time"
 )
 
-// contentTypes are not left to the system's table, which on Windows may call a script plain text.
-var contentTypes = map[string]string{
-	".html": "text/html; charset=utf-8", ".js": "text/javascript; charset=utf-8", ".css": "text/css; charset=utf-8", ".svg": "image/svg+xml",
-}
-
 // codeLasts keeps an address that was never opened from working out of a terminal's scrollback.
 const codeLasts = 10 * time.Minute
 
@@ -97,6 +92,6 @@ func serveFile(w http.ResponseWriter, r *http.Request, name string) {
 		http.NotFound(w, r)
 		return
 	}
-	w.Header().Set("Content-Type", contentTypes[path.Ext(name)])
+	w.Header().Set("Content-Type", ContentTypes[path.Ext(name)])
 	_, _ = w.Write(data)
 }

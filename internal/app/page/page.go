@@ -25,11 +25,18 @@ import (
 //go:embed web
 var Files embed.FS
 
+// ContentTypes are not left to the system's table, which on Windows may call a script plain text.
+var ContentTypes = map[string]string{
+	".html": "text/html; charset=utf-8", ".js": "text/javascript; charset=utf-8", ".css": "text/css; charset=utf-8", ".svg": "image/svg+xml",
+	".json": "application/json", ".png": "image/png", ".wasm": "application/wasm",
+}
+
 // Server answers the page's calls, however they travel.
 type Server struct {
 	// ClearClipboard is told of a secret that is about to be copied. It says when it will clear that: never, if zero.
 	ClearClipboard func(secret string) time.Duration
 
+	offered   map[string]offer
 	questions questions
 	markKey   string
 	// shortBackups says what each backup lacks, under its tab's name for it, until the tab asks.
@@ -38,7 +45,18 @@ type Server struct {
 
 // NewServer returns a Server with this ClearClipboard.
 func NewServer(clearClipboard func(secret string) time.Duration) *Server {
-	return &Server{ClearClipboard: clearClipboard, markKey: rand.Text()}
+	return &Server{ClearClipboard: clearClipboard, markKey: rand.Text(), offered: map[string]offer{}}
+}
+
+// offer is an action that only some hosts have.
+type offer struct {
+	guarded bool
+	run     action
+}
+
+// Offer adds an action of a host's own, before the first call. One that is guarded needs the passphrase again.
+func Offer[In, Out any](s *Server, name string, guarded bool, run func(context.Context, In) (Out, error)) {
+	s.offered[name] = offer{guarded, typed(func(c *call, in In) (Out, error) { return run(c.ctx, in) })}
 }
 
 // Host keeps the vault open, and locks it when it goes unused.

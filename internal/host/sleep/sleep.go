@@ -15,3 +15,6 @@ func For(ctx context.Context, d time.Duration) error {
 		return nil
 	}
 }
+
+// Since goes by whichever clock has moved further: one stops during sleep and the other can be set back.
+func Since(t time.Time) time.Duration { return max(time.Since(t), time.Since(t.Round(0))) }

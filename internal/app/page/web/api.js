@@ -1,5 +1,7 @@
 // Calls to the page's server. call.go describes them.
 
+import { carry } from "./carrier.js";
+
 /** A call's error. Its code is one of the library's, "unanswered" or "ended". */
 export class Failure extends Error {
   /** @param {string} code @param {string} message */
@@ -58,15 +60,9 @@ export const isGivenUp = (error) => error instanceof DOMException && error.name 
 
 /** @param {string} action @param {unknown} input @param {Options} options */
 async function post(action, input, { passphrase, file, signal = running.signal }) {
-  const response = await fetch(`/api/${action}`, {
-    method: "POST",
-    headers: { Authorization: `Bearer ${sessionStorage.getItem("token")}` },
-    body: new Blob([JSON.stringify({ input, passphrase }), "\n", file ?? ""]),
-    credentials: "omit",
-    signal,
-  }).catch((error) => Promise.reject(signal.aborted ? error : unanswered()));
-  const proof = response.headers.get("Keystead-Proof");
-  if (!proof || proof !== sessionStorage.getItem("proof")) throw new Failure("ended", "this page is no longer connected to Keystead");
+  const line = `${JSON.stringify({ input, passphrase })}\n`;
+  const response = await carry(action, line, file, signal).catch((error) => Promise.reject(signal.aborted ? error : unanswered()));
+  if (!response) throw new Failure("ended", "this page is no longer connected to Keystead");
   return response;
 }
 

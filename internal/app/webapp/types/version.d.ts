@@ -1,0 +1,2 @@
+// site.go writes version.js.
+export const version: string;

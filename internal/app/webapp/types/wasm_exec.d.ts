@@ -1,0 +1,2 @@
+// Go's own script, which defines the class Go.
+export {};

@@ -1,0 +1,76 @@
+// Starts the device, and tells it what only a page can know: that it is in front, or that the network has changed.
+
+import { call } from "./api.js";
+import { actions, device, startDevice } from "./carrier.js";
+import { toast } from "./controls.js";
+import { workOffline } from "./updates.js";
+
+/** Long enough to paste a password into another app, and to come back to an edit. */
+const hiddenMs = 5 * 60_000;
+
+/** These calls outlast a change of screen. */
+const lasting = () => ({ signal: new AbortController().signal });
+
+/** @param {string} text */
+const alarm = (text) => toast(text, "alarm").classList.add("lasting");
+
+async function wake() {
+  await call("wake", { persistent: await navigator.storage.persisted() }, lasting()).catch(() => {}); // The screen shows a device that has ended.
+}
+
+/** Firefox asks the owner. Others decide by themselves, and grant it to an app that is installed. */
+export async function askToPersist() {
+  const kept = (await navigator.storage.persisted()) || (await navigator.storage.persist());
+  if (kept) await wake();
+  return kept;
+}
+
+function lockWhenHidden() {
+  let [hiddenAt, timer] = [0, 0];
+  const lock = () => dispatchEvent(new Event("lock"));
+  function look() {
+    clearTimeout(timer);
+    if (document.hidden) {
+      hiddenAt ||= Date.now();
+      timer = setTimeout(lock, hiddenMs);
+      return;
+    }
+    // A phone stops the timer. A clock that has been set back counts as a long time too.
+    if (hiddenAt && Math.abs(Date.now() - hiddenAt) >= hiddenMs) lock();
+    hiddenAt = 0;
+  }
+  document.addEventListener("visibilitychange", look);
+  look();
+}
+
+/** One tab has the vault at a time. The one in which the owner asks for it gets it. */
+function shareWithOtherTabs() {
+  const tabs = new BroadcastChannel("keystead");
+  tabs.onmessage = () => call("yield", {}, lasting()).catch(() => {});
+  actions.addEventListener("start", () => tabs.postMessage("yield"));
+}
+
+export async function openSession() {
+  if (top !== self) return alarm("Keystead does not run inside another site's page.");
+  if (!isSecureContext) return alarm("This address does not begin with https, so the browser will not keep a vault for it.");
+  try {
+    /** @type {[{host: string}, boolean]} */
+    const [{ host }, persistent] = await Promise.all([fetch("host.json").then((answer) => answer.json()), navigator.storage.persisted()]);
+    startDevice({ origin: location.origin, host, persistent });
+  } catch (error) {
+    return alarm(`Keystead could not start: ${error}`);
+  }
+  lockWhenHidden();
+  shareWithOtherTabs();
+  document.addEventListener("visibilitychange", () => document.hidden || wake());
+  addEventListener("online", wake);
+  navigator.connection?.addEventListener("change", wake);
+  addEventListener("appinstalled", askToPersist);
+  for (const action of ["create", "join", "recover", "unlock", "unlock-by-key"]) {
+    actions.addEventListener(action, async () => (await navigator.storage.persisted()) || askToPersist());
+  }
+  // WebKit hangs on coming back to a page whose worker was left running.
+  addEventListener("pagehide", () => device?.end("the page was left"));
+  // By its first answer the device has been downloaded, so the service worker finds it in the browser's cache.
+  call("events", 0, lasting()).then(workOffline, () => alarm(`Keystead could not start: ${device?.whyEnded()}.`));
+}

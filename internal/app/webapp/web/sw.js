@@ -1,0 +1,30 @@
+// Serves the app from the browser's own copy. A version is kept whole or not at all, and each file must have its listed hash.
+// That catches a broken download. It is no defence against the host, which can change this file too.
+// site.go puts `version` and `files` before this text.
+
+const worker = /** @type {ServiceWorkerGlobalScope} */ (/** @type {unknown} */ (self));
+const cacheName = `keystead ${version}`;
+
+async function keepAll() {
+  const pinned = Object.entries(files).map(([name, integrity]) => new Request(name, { integrity, cache: "no-cache" }));
+  await (await caches.open(cacheName)).addAll([...pinned, new Request("host.json", { cache: "no-cache" })]);
+}
+
+async function dropOthers() {
+  for (const name of await caches.keys()) if (name.startsWith("keystead ") && name !== cacheName) await caches.delete(name);
+}
+
+/** @param {FetchEvent} event */
+async function answer(event) {
+  const cache = await caches.open(cacheName);
+  // Which device is the host may change with no new version. The next start gets that.
+  if (event.request.url.endsWith("/host.json")) event.waitUntil(cache.add(new Request("host.json", { cache: "no-cache" })).catch(() => {}));
+  return (await cache.match(event.request, { ignoreSearch: true, ignoreVary: true })) ?? fetch(event.request);
+}
+
+worker.addEventListener("install", (event) => event.waitUntil(keepAll()));
+worker.addEventListener("activate", (event) => event.waitUntil(dropOthers()));
+worker.addEventListener("message", () => worker.skipWaiting());
+worker.addEventListener("fetch", (event) => {
+  if (event.request.url.startsWith(worker.registration.scope)) event.respondWith(answer(event));
+});
