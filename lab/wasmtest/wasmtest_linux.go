@@ -48,7 +48,7 @@ func Serve(t *testing.T) Site {
 	if _, err := rig.Output(build, ""); err != nil {
 		t.Fatal(err)
 	}
-	watchSources(t, build.Env)
+	WatchSources(t, ".")
 	root, err := rig.Output(rig.Command(t.Context(), "go", "env", "GOROOT"), "")
 	if err != nil {
 		t.Fatal(err)
@@ -64,11 +64,11 @@ func Serve(t *testing.T) Site {
 	return Site{server.URL}
 }
 
-// watchSources reads the folders that the program is built from. Otherwise `go test` would not know that the result
+// WatchSources reads the folders that a package and its tests are built from. Otherwise `go test` would not know that the result
 // rests on their files for js, and would give a cached pass after those have changed.
-func watchSources(t *testing.T, env []string) {
-	list := rig.Command(t.Context(), "go", "list", "-deps", "-test", "-f", "{{if and .Module .Module.Main}}{{.Dir}}{{end}}")
-	list.Env = env
+func WatchSources(t *testing.T, pkg string) {
+	list := rig.Command(t.Context(), "go", "list", "-deps", "-test", "-f", "{{if and .Module .Module.Main}}{{.Dir}}{{end}}", pkg)
+	list.Env = append(os.Environ(), "GOOS=js", "GOARCH=wasm")
 	dirs, err := rig.Output(list, "")
 	if err != nil {
 		t.Fatal(err)

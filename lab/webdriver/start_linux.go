@@ -48,11 +48,8 @@ func InEach(t *testing.T, test func(*testing.T, Kind)) {
 // Start runs a browser with a new profile, which saves downloads in a folder.
 // It sends all of its requests, its own too, to a proxy on loopback. Only those for loopback itself go straight there.
 func (k Kind) Start(t *testing.T, proxy *net.TCPAddr, downloads string) *Browser {
-	// Not t.TempDir: Chromium puts a socket there, whose path must be short, and a killed helper may still be writing.
-	home, err := os.MkdirTemp("", "browser")
-	must(t, err)
-	t.Cleanup(func() { Until(t, func() error { return os.RemoveAll(home) }) })
-	env, profile := []string{"PATH=" + os.Getenv("PATH"), "HOME=" + home, "TMPDIR=" + home}, filepath.Join(home, "profile")
+	home, env := newHome(t)
+	profile := filepath.Join(home, "profile")
 	must(t, os.Mkdir(profile, 0o700))
 	if k == Chromium {
 		return startChromium(t, profile, env, proxy, downloads)
@@ -61,6 +58,14 @@ func (k Kind) Start(t *testing.T, proxy *net.TCPAddr, downloads string) *Browser
 		"browser.download.folderList": 2, "browser.download.dir": downloads, "browser.download.alwaysOpenPanel": false,
 		"dom.events.testing.asyncClipboard": true,
 	})
+}
+
+func newHome(t *testing.T) (home string, env []string) {
+	// Not t.TempDir: Chromium puts a socket there, whose path must be short, and a killed helper may still be writing.
+	home, err := os.MkdirTemp("", "browser")
+	must(t, err)
+	t.Cleanup(func() { Until(t, func() error { return os.RemoveAll(home) }) })
+	return home, []string{"PATH=" + os.Getenv("PATH"), "HOME=" + home, "TMPDIR=" + home}
 }
 
 // StartFirefox is Start with a profile that has been prepared.

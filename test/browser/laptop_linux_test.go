@@ -18,6 +18,7 @@ import (
 
 func TestADeviceInABrowser(t *testing.T) {
 	testrun.Long(t)
+	t.Parallel()
 	site, bin := wasmtest.Serve(t), t.TempDir()
 	must(0, rig.Build(t.Context(), "", bin, "cmd/keystead-server"))
 	webdriver.InEach(t, func(t *testing.T, kind webdriver.Kind) {

@@ -6,6 +6,7 @@
 package webdevice
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -129,7 +130,7 @@ func (d *Device) hold(vault *keystead.Vault, unlocked bool) {
 		defer d.holding.Unlock()
 		if d.current.Load() == h { // It has closed by itself, as when the browser has cleared the site.
 			_, err := vault.Status()
-			d.release(page.Event{Phase: "stopped", Problem: errors.Join(err, d.ctx.Err()).Error()})
+			d.release(page.Event{Phase: "stopped", Problem: cmp.Or(err, keystead.ErrClosed).Error()})
 		}
 	}()
 }

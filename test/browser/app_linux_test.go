@@ -1,0 +1,261 @@
+package browser
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/webapp"
+	"keystead.example/keystead/internal/app/webapp/wasmbuild"
+	"keystead.example/keystead/internal/proto/serverlist"
+	"keystead.example/keystead/internal/testrun"
+	"keystead.example/keystead/lab/rig"
+	"keystead.example/keystead/lab/wasmtest"
+	"keystead.example/keystead/lab/webdriver"
+)
+
+// story is an owner with a laptop, and a phone that has the web app from it.
+type story struct {
+	owner
+	built   string
+	laptop  *keystead.Vault
+	options keystead.Options
+	network *network
+	site    atomic.Pointer[webapp.Site] // nil while the laptop does not serve it
+	address string
+	tab     string
+}
+
+func TestTheWebApp(t *testing.T) {
+	testrun.Long(t)
+	t.Parallel()
+	built, bin := t.TempDir(), t.TempDir()
+	wasmtest.WatchSources(t, wasmbuild.Program)
+	must(0, wasmbuild.Into(t.Context(), built, 0))
+	must(0, rig.Build(t.Context(), "", bin, "cmd/keystead-server"))
+	tell := func(t *testing.T, browser tabs) {
+		s := &story{owner: owner{t, browser}, built: built}
+		s.begin(startServers(t, filepath.Join(bin, "keystead-server")))
+		for _, step := range []func(){s.pair, s.editOffline, s.mergeAConflict, s.openASecondTab, s.update, s.flagAFork, s.loseTheStorage} {
+			step()
+		}
+	}
+	webdriver.InEach(t, func(t *testing.T, kind webdriver.Kind) { tell(t, kind.Start(t, wasmtest.NoProxy(t), t.TempDir())) })
+	t.Run("webkit", func(t *testing.T) {
+		t.Parallel()
+		tell(t, webdriver.StartWebKit(t, wasmtest.NoProxy(t)))
+	})
+}
+
+// network stands between the devices and the servers, and can be cut.
+type network struct {
+	mu  sync.Mutex
+	up  context.Context
+	cut context.CancelFunc
+}
+
+func (n *network) mend(t *testing.T) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.up, n.cut = context.WithCancel(t.Context())
+}
+
+// before returns an address that leads to a server's.
+func (n *network) before(t *testing.T, server string) string {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	t.Cleanup(func() { _ = listener.Close() })
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			n.mu.Lock()
+			ctx, end := context.WithCancel(n.up)
+			n.mu.Unlock()
+			context.AfterFunc(ctx, func() { _ = near.Close() })
+			far, err := new(net.Dialer).DialContext(ctx, "tcp", server)
+			if err != nil {
+				end()
+				continue
+			}
+			context.AfterFunc(ctx, func() { _ = far.Close() })
+			go func() { _, _ = io.Copy(far, near); end() }()
+			go func() { _, _ = io.Copy(near, far); end() }()
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func (s *story) begin(servers []byte) {
+	s.network = new(network)
+	s.network.mend(s.T)
+	port := strings.Split(must(serverlist.Parse(servers)).Relays[0].Addr, "/")[2]
+	servers = []byte(strings.ReplaceAll(string(servers), port, s.network.before(s.T, port)))
+
+	s.options = keystead.Options{Dir: s.TempDir(), StateDir: s.TempDir(), Network: keystead.Network{TCPOnly: true, NoPush: true}}
+	var err error
+	s.laptop, _, err = keystead.Create(bounded(s.T), s.options, keystead.Setup{Name: "laptop", Passphrase: passphrase, Servers: servers})
+	must(0, err)
+	s.Cleanup(func() { _ = s.laptop.Close() })
+	s.laptop.Connect()
+
+	s.serve()
+	host := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if site := s.site.Load(); site != nil {
+			site.ServeHTTP(w, r)
+		} else {
+			panic(http.ErrAbortHandler)
+		}
+	}))
+	s.Cleanup(host.Close)
+	s.address = host.URL + "/"
+	s.tab = s.Open(s.address)
+}
+
+func (s *story) device(name string) keystead.Device {
+	for _, d := range must(s.laptop.Status()).Devices {
+		if d.Name == name {
+			return d
+		}
+	}
+	return keystead.Device{}
+}
+
+func (s *story) serve() { s.site.Store(must(webapp.New(os.DirFS(s.built), s.device("laptop").ID))) }
+
+func (s *story) set(v *keystead.Vault, path, password string) {
+	must(v.Put(keystead.Change{Path: path, Set: map[string]string{"password": password}}))
+}
+
+func (s *story) join(name string) {
+	s.Helper()
+	invitation := must(s.laptop.Invite())
+	s.click("Join my vault")
+	s.fill("Code", invitation.Code, "Name of this device", name, "Passphrase", string(passphrase), "Passphrase again", string(passphrase))
+	s.click("Join")
+	must(invitation.Wait(bounded(s.T), func(n keystead.Newcomer) bool {
+		s.sees(n.Check)
+		if n.Browser == nil || n.Browser.Host != "laptop" || n.Browser.Origin+"/" != s.address {
+			s.Errorf("the laptop is told of %+v", n.Browser)
+		}
+		return true
+	}))
+	s.sees("First Bank")
+}
+
+func (s *story) pair() {
+	s.set(s.laptop, "First Bank", "first")
+	s.join("phone")
+	s.reads("First Bank", "first")
+	s.save("Mail", "Mail")
+	awaitRecord(s.T, s.laptop, "Mail")
+	s.sees("Your edits are synced")
+	s.holds(`(await navigator.serviceWorker.getRegistration())?.active?.state === "activated"`)
+}
+
+// editOffline starts the app with neither its host nor any server.
+func (s *story) editOffline() {
+	s.site.Store(nil)
+	s.network.cut()
+	s.reload()
+	s.unlock()
+	s.reads("Mail", "Mail")
+	s.save("Offline", "Offline")
+	s.save("First Bank", "from the phone")
+	s.sees("edits local-only")
+	s.reload()
+	s.unlock()
+	s.reads("Offline", "Offline")
+}
+
+func (s *story) mergeAConflict() {
+	s.set(s.laptop, "First Bank", "from the laptop")
+	s.network.mend(s.T)
+	s.laptop.NetworkChanged()
+	s.until(`dispatchEvent(new Event("online"))`)
+	awaitRecord(s.T, s.laptop, "Offline")
+	s.click("Review")
+	s.until(`[...document.querySelectorAll(".side")].find(e => e.textContent.includes("laptop")).querySelector("button:not(.quiet)").click()`)
+	s.sees("Nothing needs you")
+	s.reads("First Bank", "from the laptop")
+	for events := s.laptop.Events(bounded(s.T)); len(must(s.laptop.Conflicts())) > 0; {
+		if _, more := <-events; !more {
+			s.Fatal("the laptop still has the conflict")
+		}
+	}
+}
+
+func (s *story) openASecondTab() {
+	second := s.Open(s.address)
+	s.sees("open in another tab")
+	s.click("Open it")
+	s.unlock()
+	s.save("Second", "Second")
+	s.Show(s.tab)
+	s.sees("has been opened in another tab")
+	s.click("Open it")
+	s.unlock()
+	s.reads("Second", "Second")
+	s.Show(second)
+	s.until(`setTimeout(() => location.href = "about:blank")`)
+	s.Show(s.tab)
+}
+
+func (s *story) update() {
+	next := s.TempDir()
+	must(0, os.CopyFS(next, os.DirFS(s.built)))
+	loader := filepath.Join(next, webapp.Loader)
+	must(0, os.WriteFile(loader, append(must(os.ReadFile(loader)), "// another version"...), 0o600))
+	s.built = next
+	s.serve()
+	s.until(`document.dispatchEvent(new Event("visibilitychange"))`)
+	s.sees("A new version of Keystead is ready")
+	s.reads("Second", "Second") // It goes on until the owner says so.
+	s.leaveBy(element("button", "Restart") + ".click()")
+	s.sees("updated to " + s.site.Load().Version)
+	s.unlock()
+	s.reads("Second", "Second")
+}
+
+// flagAFork has a copy of the laptop's folder sign another history.
+func (s *story) flagAFork() {
+	must(0, s.laptop.Close())
+	cloned := s.options
+	cloned.Dir, cloned.StateDir = s.TempDir(), s.TempDir()
+	must(0, os.CopyFS(cloned.Dir, os.DirFS(s.options.Dir)))
+	var both []*keystead.Vault
+	for i, o := range []keystead.Options{cloned, s.options} {
+		v := must(keystead.Open(bounded(s.T), o))
+		must(0, v.Unlock(passphrase))
+		s.set(v, []string{"One history", "Another history"}[i], "forked")
+		both = append(both, v)
+	}
+	both[0].Connect()
+	s.reads("One history", "forked")
+	must(0, both[0].Close())
+	s.laptop = both[1]
+	s.laptop.Connect()
+	s.sees("signed two different histories")
+	s.reads("Another history", "forked")
+}
+
+// loseTheStorage has the browser clear the vault under the open app. All that was synced comes back with a new pairing.
+func (s *story) loseTheStorage() {
+	awaitRecord(s.T, s.laptop, "Second")
+	s.until(`for (const name of ["keystead", "keystead-state"]) await new Promise(done => indexedDB.deleteDatabase(name).onsuccess = done)`)
+	if s.trySave("Lost", "Lost") == nil {
+		s.Fatal("a save was confirmed with no storage")
+	}
+	s.sees("has cleared this site's data")
+	s.click("Open it")
+	s.join("phone again")
+	for _, path := range []string{"Mail", "Offline", "Second"} {
+		s.reads(path, path)
+	}
+}
