@@ -40,6 +40,10 @@ type Removal struct {
 	Name string `json:"name"`
 	// Stays lists the other paired devices that it has paired, itself or through others. A removal leaves them paired.
 	Stays []DeviceName `json:"stays"`
+	// Hosted lists the browsers that get their code from it. They are removed with it, unless they are kept by name.
+	Hosted []DeviceName `json:"hosted,omitempty"`
+	// HostsThis says that this device is such a browser. It should not be unlocked again, and another device should remove it.
+	HostsThis bool `json:"hosts_this,omitempty"`
 	// Roll is what the paper key would sign, and nil for a plain removal.
 	Roll *Roll `json:"roll,omitempty"`
 	// Refusal says why RemoveDevice would refuse the device, which is this one or is removed already.
@@ -60,8 +64,15 @@ func (v *Vault) PlanRemoval(nameOrID string, overrule bool, keep ...string) (pla
 		listed := c.Replica.Strangers.Listed()
 		target := listed[slices.IndexFunc(listed, func(m *membership.Member) bool { return m.ID == id })]
 		plan = Removal{ID: id.String(), Name: target.Name, Stays: []DeviceName{}}
+		for _, m := range c.Replica.Roster().HostedBy(target) {
+			if m.ID == c.Replica.ID() {
+				plan.HostsThis = true
+			} else {
+				plan.Hosted = append(plan.Hosted, DeviceName{m.ID.String(), m.Name})
+			}
+		}
 		for _, m := range c.Replica.Roster().PairedThrough(target) {
-			if m.ID != c.Replica.ID() {
+			if m.ID != c.Replica.ID() && !slices.Contains(plan.Hosted, DeviceName{m.ID.String(), m.Name}) {
 				plan.Stays = append(plan.Stays, DeviceName{m.ID.String(), m.Name})
 			}
 		}
@@ -80,7 +91,7 @@ func (v *Vault) PlanRemoval(nameOrID string, overrule bool, keep ...string) (pla
 
 // RemoveDevice removes another device for good, and moves the vault to a new content
 // key and new addresses. Status shows the removal as pending until every peer has it.
-// The devices that it is known to have paired stay paired, and may be a thief's. Ask the owner about each
+// The browsers that it hosts are removed with it. The other devices that it is known to have paired stay paired, and may be a thief's. Ask the owner about each
 // that PlanRemoval lists, and pass those that are not his to RemoveDevices with it. Each of the others is a DoubtUnvouched until ApproveDevice.
 //
 // Of its edits, only those apply that are stored here now. Do not sync first, which would let in what a thief has
@@ -89,7 +100,16 @@ func (v *Vault) RemoveDevice(nameOrID string) error { return v.RemoveDevices([]s
 
 // RemoveDevices is RemoveDevice for several, in one write: all are removed or none is, and nothing arrives in between.
 func (v *Vault) RemoveDevices(namesOrIDs []string) error {
+	return v.RemoveDevicesKeeping(namesOrIDs, nil)
+}
+
+// RemoveDevicesKeeping is RemoveDevices, but spares those of Removal.Hosted that the owner names.
+func (v *Vault) RemoveDevicesKeeping(namesOrIDs, keep []string) error {
 	return v.driver.Do(func(c *core.Core) error {
+		kept, err := naming.FindAll(c, keep)
+		if err != nil {
+			return err
+		}
 		var ids []format.DeviceID
 		for _, name := range namesOrIDs {
 			id, err := naming.FindRemovable(c, name)
@@ -103,10 +123,21 @@ func (v *Vault) RemoveDevices(namesOrIDs []string) error {
 		if ids == nil {
 			return errs.Also(errors.New("no device is named"), ErrInvalid)
 		}
+		if slices.ContainsFunc(kept, func(id format.DeviceID) bool { return slices.Contains(ids, id) }) {
+			return errs.Also(errors.New("a device cannot be both removed and kept"), ErrInvalid)
+		}
+		for _, host := range slices.Clone(ids) {
+			for _, m := range c.Replica.Roster().HostedBy(c.Replica.Roster().Get(host)) {
+				if m.ID != c.Replica.ID() && !slices.Contains(ids, m.ID) && !slices.Contains(kept, m.ID) {
+					ids = append(ids, m.ID)
+				}
+			}
+		}
 		if err := c.Remove(ids...); err != nil {
 			return err
 		}
 		noteDisowned(c, ids...)
+		c.Replica.Strangers.Vouch(kept...)
 		return nil
 	})
 }

@@ -113,3 +113,41 @@ func TestAVaultThatOnlyBrowsersHoldNeedsABackup(t *testing.T) {
 		}
 	})
 }
+
+func TestRemovingAHostRemovesItsBrowsersUnlessTheyAreKeptByName(t *testing.T) {
+	for name, remove := range map[string]func(w *world, laptop *device) (spared string, _ error){
+		"plainly": func(_ *world, laptop *device) (string, error) { return "", laptop.RemoveDevice("d1") },
+		"keeping one": func(_ *world, laptop *device) (string, error) {
+			return "tablet", laptop.RemoveDevicesKeeping([]string{"d1"}, []string{"tablet"})
+		},
+		"by paper": func(w *world, laptop *device) (string, error) {
+			_, err := laptop.OverruleDevice("d1", w.paper)
+			return "", err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			virtual(t, func(t *testing.T) {
+				w := newWorld(t, 1, 0)
+				all := w.fleet(2)
+				laptop, nas := all[0], all[1]
+				for name, host := range map[string]*device{"phone": nas, "tablet": nas, "other": laptop} {
+					browser, _ := w.blankBrowser(host)
+					w.pair(laptop, browser, name)
+				}
+				w.ok(nas.Sync(w.context(nas)))
+				w.ok(nas.Renew("", w.setup("").Passphrase, false)) // The browsers name its earlier keys.
+				w.converge(laptop, nas)
+				if plan, err := laptop.PlanRemoval("d1", false); err != nil || len(plan.Hosted) != 2 {
+					t.Fatalf("%+v: %v", plan, err)
+				}
+				spared, err := remove(w, laptop)
+				w.ok(err)
+				for _, name := range []string{"phone", "tablet", "other"} {
+					if state := w.deviceNamed(laptop, name).State; (state == keystead.Paired) != (name == spared || name == "other") {
+						t.Errorf("%s is %s", name, state)
+					}
+				}
+			})
+		})
+	}
+}

@@ -45,7 +45,7 @@ func TestTheWebApp(t *testing.T) {
 	tell := func(t *testing.T, browser tabs) {
 		s := &story{owner: owner{t, browser}, built: built}
 		s.begin(startServers(t, filepath.Join(bin, "keystead-server")))
-		for _, step := range []func(){s.pair, s.editOffline, s.mergeAConflict, s.openASecondTab, s.update, s.flagAFork, s.loseTheStorage} {
+		for _, step := range []func(){s.pair, s.editOffline, s.mergeAConflict, s.lockWhenHidden, s.openASecondTab, s.update, s.flagAFork, s.loseTheStorage} {
 			step()
 		}
 	}
@@ -189,6 +189,27 @@ func (s *story) mergeAConflict() {
 			s.Fatal("the laptop still has the conflict")
 		}
 	}
+}
+
+// lockWhenHidden stops the page's timers, as a phone does, by moving only its clock.
+func (s *story) lockWhenHidden() {
+	hideFor := func(minutes string) string {
+		return s.until(`const now = Date.now, show = (hidden) => {
+			Object.defineProperty(document, "hidden", { value: hidden, configurable: true });
+			document.dispatchEvent(new Event("visibilitychange"));
+		};
+		show(true), Date.now = () => now() + 60000 * ` + minutes + `, show(false), Date.now = now;
+		return getComputedStyle(document.body).visibility`)
+	}
+	if hideFor("4") != "visible" {
+		s.Fatal("it locks too soon")
+	}
+	s.reads("Mail", "Mail")
+	if hideFor("5") != "hidden" {
+		s.Fatal("it shows the records while it locks")
+	}
+	s.sees("Unlock your vault")
+	s.unlock()
 }
 
 func (s *story) openASecondTab() {

@@ -28,10 +28,7 @@ func (a *app) removeDeviceCmd() *cobra.Command {
 	var round roundFlags
 	var keep []string
 	cmd := a.command("remove NAME...", "Remove devices for good, by name or ID, and then sync", 1, many, func(args []string) error {
-		switch {
-		case len(keep) > 0 && !paper:
-			return exit.Usagef("--keep needs --paper")
-		case len(args) > 1 && paper:
+		if len(args) > 1 && paper {
 			return exit.Usagef("--paper takes one name; it also removes every device that --keep leaves out")
 		}
 		if err := a.prepareRound(round); err != nil {
@@ -41,6 +38,12 @@ func (a *app) removeDeviceCmd() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		var spared []string
+		if !paper {
+			if plans, spared, err = a.addHosted(plans, keep); err != nil {
+				return err
+			}
+		}
 		if err := a.askToRemove(plans, yes); err != nil {
 			return err
 		}
@@ -49,12 +52,15 @@ func (a *app) removeDeviceCmd() *cobra.Command {
 			if plans, err = a.askAboutPaired(plans, owned); err != nil {
 				return err
 			}
+			if plans, spared, err = a.addHosted(plans, spared); err != nil {
+				return err
+			}
 		}
 		before, err := ask(a, ops.Status)
 		if err != nil {
 			return err
 		}
-		if err := a.removeDevices(plans, len(keep) > 0 || system.IsTerminal(os.Stdin)); err != nil {
+		if err := a.removeDevices(plans, spared, len(keep) > 0 || system.IsTerminal(os.Stdin)); err != nil {
 			return fmt.Errorf("remove %s: %w", namesIn(plans), err)
 		}
 		for _, plan := range plans {
@@ -86,6 +92,7 @@ func (a *app) removeDeviceCmd() *cobra.Command {
 	yesFlag(cmd, &yes)
 	cmd.Flags().BoolVar(&paper, "paper", false, "have the paper key sign the list of members, which no device off that list can undo")
 	keepFlag(cmd, &keep)
+	cmd.Flag("keep").Usage += "; without --paper, spare this browser, which the removed device hosts"
 	return cmd
 }
 
@@ -104,6 +111,30 @@ func (a *app) planRemovals(names []string, how ops.Planning) (plans []keystead.R
 		}
 	}
 	return plans, nil
+}
+
+// addHosted adds the browsers whose code comes from a device that is to be removed. It returns the IDs of those that keep names.
+func (a *app) addHosted(plans []keystead.Removal, keep []string) (_ []keystead.Removal, spared []string, err error) {
+	kept, err := a.planRemovals(keep, ops.Planning{})
+	if err != nil {
+		return nil, nil, exit.Usagef("--keep: %w", err)
+	}
+	var ids []string
+	for _, plan := range plans {
+		ids = append(ids, plan.ID)
+		for _, d := range plan.Hosted {
+			if removes(kept, d.ID) {
+				spared = append(spared, d.ID)
+			} else if ids = append(ids, d.ID); !removes(plans, d.ID) {
+				console.Say("%q gets its code from %q, so it is removed too, unless you give --keep %s.", d.Name, plan.Name, prose.ShortID(d.ID))
+			}
+		}
+	}
+	if len(spared) < len(kept) {
+		return nil, nil, exit.Usagef("--keep needs --paper, unless it names a browser that the removed device hosts")
+	}
+	plans, err = a.planRemovals(ids, ops.Planning{})
+	return plans, spared, err
 }
 
 func removes(plans []keystead.Removal, id string) bool {
@@ -178,11 +209,11 @@ func isUnvouched(doubts keystead.Doubts, id string) bool {
 }
 
 // removeDevices signs. vouched says that the owner has named the devices on the paper key's list, or sees it before he types that key.
-func (a *app) removeDevices(plans []keystead.Removal, vouched bool) error {
+func (a *app) removeDevices(plans []keystead.Removal, spared []string, vouched bool) error {
 	if plans[0].Roll != nil {
 		return a.overrule(plans[0], vouched)
 	}
-	_, err := call(a, ops.RemoveDevices, lists.Map(plans, func(plan keystead.Removal) string { return plan.ID }))
+	_, err := call(a, ops.RemoveDevices, ops.Removing{Devices: lists.Map(plans, func(plan keystead.Removal) string { return plan.ID }), Keep: spared})
 	return err
 }
 

@@ -50,10 +50,21 @@ func (c *call) invite(ops.None) (keystead.Newcomer, error) {
 
 // remove signs all the removals at once, since each device that is still paired may pass on a thief's edits.
 // So one that fails does not spare the rest, and one that is removed already, as at a second try, is no failure.
+//
+// The owner has had a box to tick for each browser that the first one hosts. Those of the others go with them.
 func (c *call) remove(ids []string) (ops.None, error) {
 	var failures error
+	var keep []string
+	if len(ids) > 0 {
+		first, _ := ops.PlanRemoval.Call(c.ctx, c.client, ops.Planning{Device: ids[0]}) // Its removal fails too then.
+		for _, d := range first.Hosted {
+			if !slices.Contains(ids, d.ID) {
+				keep = append(keep, d.ID)
+			}
+		}
+	}
 	for _, id := range ids {
-		if _, err := ops.RemoveDevice.Call(c.ctx, c.client, id); err != nil && !c.isRemoved(id) {
+		if _, err := ops.RemoveDevices.Call(c.ctx, c.client, ops.Removing{Devices: []string{id}, Keep: keep}); err != nil && !c.isRemoved(id) {
 			failures = errors.Join(failures, err)
 		}
 	}

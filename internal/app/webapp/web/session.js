@@ -14,20 +14,30 @@ const lasting = () => ({ signal: new AbortController().signal });
 /** @param {string} text */
 const alarm = (text) => toast(text, "alarm").classList.add("lasting");
 
+/** WebKitGTK cannot be asked. */
+const isPersistent = async () => !!(await navigator.storage?.persisted());
+
 async function wake() {
-  await call("wake", { persistent: await navigator.storage.persisted() }, lasting()).catch(() => {}); // The screen shows a device that has ended.
+  await call("wake", { persistent: await isPersistent() }, lasting()).catch(() => {}); // The screen shows a device that has ended.
 }
 
 /** Firefox asks the owner. Others decide by themselves, and grant it to an app that is installed. */
 export async function askToPersist() {
-  const kept = (await navigator.storage.persisted()) || (await navigator.storage.persist());
+  const kept = (await isPersistent()) || !!(await navigator.storage?.persist());
   if (kept) await wake();
   return kept;
 }
 
+/** Shows nothing meanwhile. The page has had the news by the time that a later call is answered. */
+async function lock() {
+  document.documentElement.style.visibility = "hidden";
+  await call("lock", {}, lasting()).catch(() => device?.end("it could not be locked"));
+  await call("events", 0, lasting()).catch(() => {});
+  document.documentElement.style.visibility = "";
+}
+
 function lockWhenHidden() {
   let [hiddenAt, timer] = [0, 0];
-  const lock = () => dispatchEvent(new Event("lock"));
   function look() {
     clearTimeout(timer);
     if (document.hidden) {
@@ -55,7 +65,7 @@ export async function openSession() {
   if (!isSecureContext) return alarm("This address does not begin with https, so the browser will not keep a vault for it.");
   try {
     /** @type {[{host: string}, boolean]} */
-    const [{ host }, persistent] = await Promise.all([fetch("host.json").then((answer) => answer.json()), navigator.storage.persisted()]);
+    const [{ host }, persistent] = await Promise.all([fetch("host.json").then((answer) => answer.json()), isPersistent()]);
     startDevice({ origin: location.origin, host, persistent });
   } catch (error) {
     return alarm(`Keystead could not start: ${error}`);
@@ -67,7 +77,7 @@ export async function openSession() {
   navigator.connection?.addEventListener("change", wake);
   addEventListener("appinstalled", askToPersist);
   for (const action of ["create", "join", "recover", "unlock", "unlock-by-key"]) {
-    actions.addEventListener(action, async () => (await navigator.storage.persisted()) || askToPersist());
+    actions.addEventListener(action, async () => (await isPersistent()) || askToPersist());
   }
   // WebKit hangs on coming back to a page whose worker was left running.
   addEventListener("pagehide", () => device?.end("the page was left"));

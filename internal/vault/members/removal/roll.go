@@ -17,7 +17,8 @@ type RollPlan struct {
 	Stay, Leave []*membership.Member
 }
 
-// planRoll lists the devices that are named, or if none is, the paired ones. It passes over the signer's and the ousted one.
+// planRoll lists the devices that are named, or if none is, the paired ones but for the browsers that the ousted one hosts.
+// It passes over the signer's and the ousted one.
 func (dr *Drafter) planRoll(named []format.DeviceID, signer, ousted *membership.Member, name string) (plan RollPlan, err error) {
 	for _, id := range named {
 		if m := dr.strangers.Find(id); m == nil || m.Paper {
@@ -27,10 +28,11 @@ func (dr *Drafter) planRoll(named []format.DeviceID, signer, ousted *membership.
 			return plan, fmt.Errorf("%q cannot be both removed and kept", ousted.Name)
 		}
 	}
+	hosted := dr.trust.Roster().HostedBy(ousted)
 	for _, m := range dr.strangers.Listed() {
 		switch {
 		case m.Paper, m == signer, ousted != nil && m.ID == ousted.ID:
-		case slices.Contains(named, m.ID), len(named) == 0 && m.Paired():
+		case slices.Contains(named, m.ID), len(named) == 0 && m.Paired() && !slices.Contains(hosted, m):
 			plan.Stay = append(plan.Stay, m)
 		case m.Paired():
 			plan.Leave = append(plan.Leave, m)
