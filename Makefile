@@ -53,10 +53,10 @@ cross-%:
 mobile-%:
 	$(target) go build -trimpath . ./mobile
 
-# The device for a browser, which has a store of its own.
+# The device for a browser, which has a store of its own. Templates would make it much larger.
 browser:
 	GOOS=js GOARCH=wasm go build -trimpath -o /dev/null ./cmd/keystead-wasm
-	! GOOS=js GOARCH=wasm go list -deps ./cmd/keystead-wasm | grep bbolt
+	! GOOS=js GOARCH=wasm go list -deps ./cmd/keystead-wasm | grep -e bbolt -e text/template
 
 clean:
 	rm -rf bin dist internal/app/webapp/built

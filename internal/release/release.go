@@ -7,8 +7,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	"sync"
-
-	"github.com/spf13/cobra"
 )
 
 // Number is the first heading of the changelog. The Makefile reads this line for the Debian package.
@@ -60,12 +58,4 @@ func Line(program string) string {
 		commit = "commit " + Commit() + ", "
 	}
 	return fmt.Sprintf("%s %s (%s%s, %s/%s)", program, Number, commit, runtime.Version(), runtime.GOOS, runtime.GOARCH)
-}
-
-// Command returns the version command of a program that has no other form of output.
-func Command() *cobra.Command {
-	return &cobra.Command{
-		Use: "version", Short: "Print the version", Args: cobra.NoArgs,
-		Run: func(cmd *cobra.Command, _ []string) { fmt.Fprintln(cmd.OutOrStdout(), Line(cmd.Root().Name())) },
-	}
 }

@@ -46,6 +46,14 @@ func (b *Browser) Call(method string, params Object, result any) error {
 	return nil
 }
 
+// DevTools sends a command of Chromium's own protocol to the tab.
+func (b *Browser) DevTools(method string, params Object, result any) {
+	b.Helper()
+	var tab struct{ Session string }
+	must(b.T, b.Call("goog:cdp.getSession", Object{"context": b.tab}, &tab))
+	must(b.T, b.Call("goog:cdp.sendCommand", Object{"method": method, "params": params, "session": tab.Session}, &struct{ Result any }{result}))
+}
+
 // Open shows an address in a new tab, and returns that.
 func (b *Browser) Open(url string) string {
 	b.Helper()

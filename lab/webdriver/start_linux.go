@@ -100,7 +100,7 @@ func startChromium(t *testing.T, profile string, env []string, proxy *net.TCPAdd
 		"--headless", "--disable-gpu", "--no-first-run", "--user-data-dir=" + profile,
 		"--remote-debugging-pipe", // It ends with its driver, which ends with the test.
 		"--disable-background-networking", "--disable-component-update", "--disable-sync", "--disable-quic",
-		"--proxy-server=" + proxy.String(), "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+		"--proxy-server=" + proxy.String(), "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE localhost",
 	}
 	if os.Geteuid() == 0 {
 		args = append(args, "--no-sandbox") // It does not start as root otherwise.

@@ -49,7 +49,7 @@ func StartWebKit(t *testing.T, proxy *net.TCPAddr) *WebKit {
 		}
 		var made struct{ SessionID string }
 		err := w.post("", Object{"capabilities": Object{"alwaysMatch": Object{
-			"proxy": Object{"proxyType": "manual", "httpProxy": proxy.String(), "sslProxy": proxy.String(), "noProxy": []string{"127.0.0.1"}},
+			"proxy": Object{"proxyType": "manual", "httpProxy": proxy.String(), "sslProxy": proxy.String(), "noProxy": []string{"127.0.0.1", "localhost"}},
 		}}}, &made)
 		select {
 		case <-driver.Done():

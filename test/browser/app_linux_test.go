@@ -1,7 +1,10 @@
 package browser
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -12,6 +15,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	qrcode "github.com/skip2/go-qrcode"
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/webapp"
@@ -26,13 +31,14 @@ import (
 // story is an owner with a laptop, and a phone that has the web app from it.
 type story struct {
 	owner
-	built   string
-	laptop  *keystead.Vault
-	options keystead.Options
-	network *network
-	site    atomic.Pointer[webapp.Site] // nil while the laptop does not serve it
-	address string
-	tab     string
+	built    string
+	laptop   *keystead.Vault
+	options  keystead.Options
+	network  *network
+	site     atomic.Pointer[webapp.Site] // nil while the laptop does not serve it
+	address  string
+	tab      string
+	paperKey string
 }
 
 func TestTheWebApp(t *testing.T) {
@@ -45,7 +51,7 @@ func TestTheWebApp(t *testing.T) {
 	tell := func(t *testing.T, browser tabs) {
 		s := &story{owner: owner{t, browser}, built: built}
 		s.begin(startServers(t, filepath.Join(bin, "keystead-server")))
-		for _, step := range []func(){s.pair, s.editOffline, s.mergeAConflict, s.lockWhenHidden, s.openASecondTab, s.update, s.flagAFork, s.loseTheStorage} {
+		for _, step := range []func(){s.pair, s.editOffline, s.mergeAConflict, s.lockWhenHidden, s.unlockByFingerprint, s.openASecondTab, s.update, s.flagAFork, s.loseTheStorage, s.recoverFromABackup} {
 			step()
 		}
 	}
@@ -100,7 +106,7 @@ func (s *story) begin(servers []byte) {
 
 	s.options = keystead.Options{Dir: s.TempDir(), StateDir: s.TempDir(), Network: keystead.Network{TCPOnly: true, NoPush: true}}
 	var err error
-	s.laptop, _, err = keystead.Create(bounded(s.T), s.options, keystead.Setup{Name: "laptop", Passphrase: passphrase, Servers: servers})
+	s.laptop, s.paperKey, err = keystead.Create(bounded(s.T), s.options, keystead.Setup{Name: "laptop", Passphrase: passphrase, Servers: servers})
 	must(0, err)
 	s.Cleanup(func() { _ = s.laptop.Close() })
 	s.laptop.Connect()
@@ -114,7 +120,7 @@ func (s *story) begin(servers []byte) {
 		}
 	}))
 	s.Cleanup(host.Close)
-	s.address = host.URL + "/"
+	s.address = strings.Replace(host.URL, "127.0.0.1", "localhost", 1) + "/" // WebAuthn takes only a name.
 	s.tab = s.Open(s.address)
 }
 
@@ -133,11 +139,12 @@ func (s *story) set(v *keystead.Vault, path, password string) {
 	must(v.Put(keystead.Change{Path: path, Set: map[string]string{"password": password}}))
 }
 
-func (s *story) join(name string) {
+func (s *story) join(name string, giveCode func(code string)) {
 	s.Helper()
 	invitation := must(s.laptop.Invite())
 	s.click("Join my vault")
-	s.fill("Code", invitation.Code, "Name of this device", name, "Passphrase", string(passphrase), "Passphrase again", string(passphrase))
+	giveCode(invitation.Code)
+	s.fill("Name of this device", name, "Passphrase", string(passphrase), "Passphrase again", string(passphrase))
 	s.click("Join")
 	must(invitation.Wait(bounded(s.T), func(n keystead.Newcomer) bool {
 		s.sees(n.Check)
@@ -149,9 +156,53 @@ func (s *story) join(name string) {
 	s.sees("First Bank")
 }
 
+func (s *story) paste(code string) { s.fill("Code", code) }
+
+// showToTheCamera has a canvas stand for the camera, with the code askew on a grey table.
+func (s *story) showToTheCamera(code string) {
+	if _, isWebKit := s.tabs.(*webdriver.WebKit); isWebKit { // It plays no video without GStreamer's plugins.
+		s.paste(code)
+		return
+	}
+	s.until(`const dots = ` + string(must(json.Marshal(must(qrcode.New(code, qrcode.Low)).Bitmap()))) + `;
+		const canvas = Object.assign(document.createElement("canvas"), { width: 1280, height: 720 }), pen = canvas.getContext("2d"), side = 500 / dots.length;
+		setInterval(() => {
+			pen.reset(), pen.fillStyle = "#888", pen.fillRect(0, 0, 1280, 720), pen.translate(450, 70), pen.rotate(0.15);
+			dots.forEach((line, y) => line.forEach((dark, x) => (pen.fillStyle = dark ? "#222" : "#ddd", pen.fillRect(x * side, y * side, side + 0.3, side + 0.3))));
+		}, 200);
+		navigator.mediaDevices.getUserMedia = async () => window.camera = canvas.captureStream()`)
+	s.click("Scan the code")
+	s.holds(fmt.Sprintf(`%s.control.value === %q && !camera.active`, element("label", "Code"), code))
+}
+
+// unlockByFingerprint uses Chromium's virtual authenticator.
+func (s *story) unlockByFingerprint() {
+	b, ok := s.tabs.(*webdriver.Browser)
+	if !ok || b.Kind != webdriver.Chromium {
+		return
+	}
+	var added struct{ AuthenticatorID string }
+	b.DevTools("WebAuthn.enable", object{}, nil)
+	b.DevTools("WebAuthn.addVirtualAuthenticator", object{"options": object{
+		"protocol": "ctap2", "transport": "internal", "hasResidentKey": true, "hasUserVerification": true, "isUserVerified": true, "hasPrf": true,
+	}}, &added)
+	s.click("Tools", "Fingerprint or face")
+	s.fill("This device's passphrase", string(passphrase))
+	s.click("Set it up")
+	s.sees("now unlocks this device")
+	s.reload()
+	s.click("Use fingerprint")
+	s.reads("Mail", "Mail")
+	s.click("Lock")
+	b.DevTools("WebAuthn.setUserVerified", object{"authenticatorId": added.AuthenticatorID, "isUserVerified": false}, nil)
+	s.click("Use fingerprint")
+	s.sees("did not pass")
+	s.unlock()
+}
+
 func (s *story) pair() {
 	s.set(s.laptop, "First Bank", "first")
-	s.join("phone")
+	s.join("phone", s.paste)
 	s.reads("First Bank", "first")
 	s.save("Mail", "Mail")
 	awaitRecord(s.T, s.laptop, "Mail")
@@ -266,17 +317,37 @@ func (s *story) flagAFork() {
 	s.reads("Another history", "forked")
 }
 
+const clearing = `for (const name of ["keystead", "keystead-state"]) await new Promise(done => indexedDB.deleteDatabase(name).onsuccess = done)`
+
 // loseTheStorage has the browser clear the vault under the open app. All that was synced comes back with a new pairing.
 func (s *story) loseTheStorage() {
 	awaitRecord(s.T, s.laptop, "Second")
-	s.until(`for (const name of ["keystead", "keystead-state"]) await new Promise(done => indexedDB.deleteDatabase(name).onsuccess = done)`)
+	s.until(clearing)
 	if s.trySave("Lost", "Lost") == nil {
 		s.Fatal("a save was confirmed with no storage")
 	}
 	s.sees("has cleared this site's data")
 	s.click("Open it")
-	s.join("phone again")
+	s.join("phone again", s.showToTheCamera)
 	for _, path := range []string{"Mail", "Offline", "Second"} {
 		s.reads(path, path)
 	}
+}
+
+// recoverFromABackup leaves the browser as the vault's only device.
+func (s *story) recoverFromABackup() {
+	var backup bytes.Buffer
+	must(0, s.laptop.Backup(&backup))
+	s.until(clearing)
+	s.reload()
+	s.click("Recover from a backup")
+	s.choose("Backup", backup.Bytes())
+	s.fill("Paper key", s.paperKey, "Name of this device", "last", "Passphrase", string(passphrase), "Passphrase again", string(passphrase))
+	s.click("Continue")
+	s.until(element("label", "This is my own backup") + ".click()")
+	s.click("Use it")
+	s.sees("These are removed for good")
+	s.click("Sign")
+	s.sees("Only browsers hold this vault")
+	s.reads("Offline", "Offline")
 }

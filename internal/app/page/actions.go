@@ -29,7 +29,7 @@ var plain = actions{
 	},
 	map[string]action{
 		"events": typed((*call).events), "answer": typed((*call).answer), "start": typed((*call).start),
-		"create": typed((*call).create), "join": typed((*call).join), "unlock": typed((*call).unlock), "touch": typed((*call).touch),
+		"create": typed((*call).create), "join": typed((*call).join), "recover": typed((*call).recover), "unlock": typed((*call).unlock), "touch": typed((*call).touch),
 		"browse": typed((*call).browse), "record": typed((*call).record), "review": typed((*call).review),
 		"shelves": typed((*call).shelves), "forms": typed((*call).forms),
 		"lock": typed((*call).lock), "audit": typed((*call).audit), "is-weak": typed((*call).isWeak),

@@ -13,6 +13,7 @@ import (
 	"context"
 	"crypto/rand"
 	"embed"
+	"io"
 	"sync"
 	"time"
 
@@ -55,8 +56,8 @@ type offer struct {
 }
 
 // Offer adds an action of a host's own, before the first call. One that is guarded needs the passphrase again.
-func Offer[In, Out any](s *Server, name string, guarded bool, run func(context.Context, In) (Out, error)) {
-	s.offered[name] = offer{guarded, typed(func(c *call, in In) (Out, error) { return run(c.ctx, in) })}
+func Offer[In, Out any](s *Server, name string, guarded bool, run func(in In, file io.Reader) (Out, error)) {
+	s.offered[name] = offer{guarded, typed(func(c *call, in In) (Out, error) { return run(in, c.file) })}
 }
 
 // Host keeps the vault open, and locks it when it goes unused.

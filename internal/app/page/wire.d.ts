@@ -66,6 +66,8 @@ interface Device extends Named {
   route: string;
   not_upgraded?: boolean;
   clock_skew_ns: number;
+  browser?: InBrowser;
+  persistent?: boolean;
 }
 interface Finding {
   id: string;
@@ -107,6 +109,8 @@ interface Overview {
   uncounted: boolean;
   missing_chunks: number;
   no_room: boolean;
+  in_browsers_only?: number;
+  needs_backup?: boolean;
   unconfirmed: List<Unconfirmed>;
   erasing: { what: string; overdue: boolean } | null;
   alarms: List<Finding>;
@@ -120,7 +124,10 @@ interface Overview {
 }
 
 type Roll = { members: List<Named>; removed: List<Named>; out: List<Named> };
-type Newcomer = { name: string; check: string; returning?: boolean; removed?: string[]; was?: Named[]; incomplete?: boolean };
+type InBrowser = { origin: string; host?: string; caution?: string };
+type Newcomer = { name: string; check: string; returning?: boolean; removed?: string[]; was?: Named[]; incomplete?: boolean; browser?: InBrowser };
+type BackupOrigin = { Signed: boolean; Device: string; DeviceID: string; Line: List<string>; Time: string; Doubts: List<Doubt> };
+type RemovalPlan = Named & { stays: List<Named>; hosted?: Named[]; hosts_this?: boolean; roll?: Roll; refusal?: string };
 type NewDevice = { name: string; passphrase: string };
 type Risk = { path: string; kind: "exposed" | "reused" | "weak" | "old"; detail: string };
 type ShownRecord = { path: string; id: string };
@@ -156,6 +163,11 @@ interface Actions {
   start: [Nothing, Nothing];
   create: [NewDevice, Nothing, { question: string; paper_key: string }];
   join: [NewDevice & { code: string }, { incomplete: boolean }, { question: string } | { check: string; missing: number }];
+  recover: [
+    NewDevice & { paperKey: string; fromBackup: boolean; keepOthers: boolean; signer: string },
+    Nothing,
+    { question: string; origin: BackupOrigin } | { question: string; roll: Roll },
+  ];
   "is-weak": [string, boolean];
   unlock: [string, Nothing];
   lock: [Nothing, Nothing];
@@ -196,7 +208,7 @@ interface Actions {
   acknowledge: [string, Nothing];
   proof: [string, Nothing];
   invite: [Nothing, Newcomer, { code: string; qr: boolean[][] } | { question: string; newcomer: Newcomer }];
-  "plan-removal": [{ device: string; overrule?: boolean; keep?: string[] }, Named & { stays: List<Named>; roll?: Roll; refusal?: string }];
+  "plan-removal": [{ device: string; overrule?: boolean; keep?: string[] }, RemovalPlan];
   remove: [string[], Nothing];
   "overrule-device": [{ device: string; paperKey: string; keep: string[] }, List<string>];
   "recent-changes": [{ devices: string[]; since?: string }, RecentChanges];

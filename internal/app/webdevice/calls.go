@@ -79,15 +79,15 @@ func (d *Device) Invite(ctx context.Context, s ops.Streams) (newcomer keystead.N
 	return newcomer, err
 }
 
-func (d *Device) unlockByKey(_ context.Context, key []byte) (ops.None, error) {
+func (d *Device) unlockByKey(key []byte, _ io.Reader) (ops.None, error) {
 	return ops.None{}, d.with(func(h *held) error { return h.unlock((*keystead.Vault).UnlockWithKey, key, false) })
 }
 
-func (d *Device) newUnlockKey(context.Context, ops.None) (key []byte, err error) {
+func (d *Device) newUnlockKey(ops.None, io.Reader) (key []byte, err error) {
 	err = d.with(func(h *held) error { key, err = h.vault.NewUnlockKey(); return err })
 	return key, err
 }
 
-func (d *Device) removeUnlockKey(_ context.Context, none ops.None) (ops.None, error) {
+func (d *Device) removeUnlockKey(none ops.None, _ io.Reader) (ops.None, error) {
 	return none, d.with(func(h *held) error { return h.vault.RemoveUnlockKey() })
 }

@@ -54,6 +54,7 @@ func New(ctx context.Context, o keystead.Options, persistent bool) *Device {
 	d.persistent.Store(persistent)
 	d.options.Browser = &keystead.Browser{Origin: o.Browser.Origin, Host: o.Browser.Host, Persistent: d.persistent.Load}
 	page.Offer(d.server, "wake", false, d.wake)
+	page.Offer(d.server, "scan", false, scan)
 	page.Offer(d.server, "yield", false, d.yield)
 	page.Offer(d.server, "unlock-by-key", false, d.unlockByKey)
 	page.Offer(d.server, "new-unlock-key", true, d.newUnlockKey)
@@ -145,7 +146,7 @@ func (d *Device) release(now page.Event) {
 }
 
 // yield lets another tab have the vault.
-func (d *Device) yield(_ context.Context, none ops.None) (ops.None, error) {
+func (d *Device) yield(none ops.None, _ io.Reader) (ops.None, error) {
 	if d.holding.TryLock() { // A pairing keeps it.
 		defer d.holding.Unlock()
 		d.release(page.Event{Phase: "stopped", Problem: errYielded.Error()})
@@ -181,7 +182,7 @@ type waking struct {
 }
 
 // wake checks every path, and syncs in the background.
-func (d *Device) wake(_ context.Context, in waking) (ops.None, error) {
+func (d *Device) wake(in waking, _ io.Reader) (ops.None, error) {
 	changed := d.persistent.Swap(in.Persistent) != in.Persistent
 	h := d.current.Load()
 	if h == nil {

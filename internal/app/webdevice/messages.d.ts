@@ -12,6 +12,7 @@ type FromWorker = { id: number; part: Uint8Array<ArrayBuffer>; isFile: boolean }
 
 interface Actions {
   wake: [{ persistent: boolean }, Record<string, never>];
+  scan: [number, string];
   yield: [Record<string, never>, Record<string, never>];
   "unlock-by-key": [string, Record<string, never>];
   "new-unlock-key": [Record<string, never>, string];

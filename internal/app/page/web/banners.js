@@ -50,6 +50,7 @@ export function banners(o, inReview) {
     { tone: "alarm", text: o.alarms?.[0] && !inReview ? `Alarm: ${o.alarms[0].what}` : "", steps: ["review"] },
     { tone: "alarm", text: o.fault && `This device cannot save: ${o.fault}` },
     ofDoubts(doubts(o)),
+    { tone: "warning", text: o.needs_backup ? "Only browsers hold this vault, and they can clear it. Back up under Tools, or pair a computer." : "" },
     { tone: "warning", text: o.no_room ? "Attachments wait until there is more room on the disk. Passwords go on syncing." : "" },
     {
       tone: "info",

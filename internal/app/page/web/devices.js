@@ -63,6 +63,12 @@ function deviceLine(d) {
           "Not yet known to ",
           d.pending.map((name, i) => [i > 0 && ", ", named(name)]),
         ),
+      !removed &&
+        d.browser &&
+        hint(
+          `In a browser${d.browser.origin && `, from ${d.browser.origin}`}. `,
+          !d.persistent && "That may clear it at any time, so its copy makes no edit synced.",
+        ),
       d.not_upgraded && hint("It needs a newer Keystead, and hears of no removal until then."),
       d.clock_skew_ns !== 0 && hint(`Its clock is ${d.clock_skew_ns > 0 ? "ahead of" : "behind"} this device's.`),
     ),
@@ -125,7 +131,13 @@ export function devicesView() {
     refresh(o) {
       const alone = peers(o).length === 0 && "If this device is lost, so is the vault. Pair a second one.";
       const unheard = !alone && peers(o).every((d) => !d.last_heard && d.behind) && "No other device has confirmed that it holds the vault.";
-      keep(notes, [alone, unheard, o.erasing && sentence(withoutCommands(o.erasing.what))].filter(Boolean), (text) => note("warning", text));
+      const inBrowsers =
+        !!o.in_browsers_only &&
+        !o.needs_backup &&
+        `The only other copies of ${count(o.in_browsers_only, "edit")} are in browsers, which can lose them.`;
+      keep(notes, [alone, unheard, inBrowsers, o.erasing && sentence(withoutCommands(o.erasing.what))].filter(Boolean), (text) =>
+        note("warning", text),
+      );
       const rank = (/** @type {Device} */ d) => (d.self ? 0 : d.state === "removed" ? 2 : 1);
       keep(
         devices,

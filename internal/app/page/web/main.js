@@ -40,7 +40,7 @@ function show(name, make) {
 
 function follow(news = false) {
   const { phase, problem = "" } = latest;
-  if (phase === "new") return setUp(false);
+  if (phase === "new") return setUp("new");
   const screens = {
     open: () => shell(lock),
     locking: lockingScreen,
@@ -63,10 +63,10 @@ async function lock() {
   locking = false;
 }
 
-/** Setting up stops and starts the daemon, so its screen stays until it is done. It shows no record. @param {boolean} again */
-function setUp(again) {
+/** Setting up stops and starts the daemon, so its screen stays until it is done. It shows no record. @param {Parameters<typeof setupScreen>[0]} why */
+function setUp(why) {
   const done = () => (latest.phase === "new" ? show("starting", startingScreen) : follow());
-  show("setup", () => ({ node: setupScreen(again, done) }));
+  show("setup", () => ({ node: setupScreen(why, done) }));
 }
 
 /** With no answer, what is shown may be out of date, or the vault locked. What was typed is kept out of sight. */
@@ -104,7 +104,8 @@ async function listen() {
   }
 }
 
-addEventListener("rejoin", () => setUp(true));
+addEventListener("rejoin", () => setUp("rejoin"));
+addEventListener("recover", () => setUp("recover"));
 // A page that the browser keeps for its Back button hears of no lock.
 addEventListener("pagehide", () => show("starting", startingScreen));
 addEventListener("pageshow", (event) => event.persisted && location.reload());

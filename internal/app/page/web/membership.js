@@ -15,6 +15,16 @@ function ticks(devices, ticked, about) {
   };
 }
 
+const getsItsCode = ", which gets its code from it";
+
+/** @param {RemovalPlan | undefined} plan @param {Named} d */
+const hosts = (plan, d) => !!plan?.hosted?.some(({ id }) => id === d.id);
+
+/** @param {RemovalPlan | undefined} plan */
+const hostsThis = (plan) =>
+  plan?.hosts_this &&
+  note("alarm", "This app gets its code from that device. If it is stolen, remove this one too, on a computer, and do not unlock it again.");
+
 /** @param {string[]} devices */
 const tellOfRemoval = (devices) =>
   showRecentChanges(
@@ -34,8 +44,8 @@ export async function remove(device) {
   const others = devices.filter((d) => !d.self && d.id !== device.id && d.state === "paired");
   const also = ticks(
     others,
-    () => false,
-    (d) => (plan.stays?.some(({ id }) => id === d.id) ? ", which was paired through it" : ""),
+    (d) => hosts(plan, d),
+    (d) => (hosts(plan, d) ? getsItsCode : plan.stays?.some(({ id }) => id === d.id) ? ", which was paired through it" : ""),
   );
   const usePaper = () => {
     box.close();
@@ -44,7 +54,8 @@ export async function remove(device) {
   const box = ask(["Remove ", named(device.name), " for good?"], {
     body: [
       p("It gets no more edits, and would have to be paired again. Edits that are local-only there stay behind."),
-      others.length > 0 && [p("These stay paired. Tick any that is in the wrong hands too."), also.nodes],
+      others.length > 0 && [p("Those that are not ticked stay paired. Tick any that is in the wrong hands too."), also.nodes],
+      hostsThis(plan),
     ],
     guarded: true,
     submit: "Remove",
@@ -60,12 +71,12 @@ export async function remove(device) {
 
 /** Has the paper key sign the list of members, which no device off that list can undo. @param {Named} device */
 export async function overrule(device) {
-  const { devices } = await call("overview", {});
+  const [plan, { devices }] = await Promise.all([call("plan-removal", { device: device.id }).catch(() => undefined), call("overview", {})]);
   const others = devices.filter((d) => !d.self && d.id !== device.id);
   const held = ticks(
     others,
-    (d) => d.state === "paired",
-    (d) => `, ${d.renewed ? "old keys" : d.state}`,
+    (d) => d.state === "paired" && !hosts(plan, d),
+    (d) => (hosts(plan, d) ? getsItsCode : `, ${d.renewed ? "old keys" : d.state}`),
   );
   /** @param {string} title @param {List<Named> | undefined} some */
   const listed = (title, some) =>
@@ -95,6 +106,7 @@ export async function overrule(device) {
     p("The paper key overrules any device, and a thief cannot undo it."),
     others.length > 0 && p("Tick each other device that is in your hands. The rest are removed."),
     held.nodes,
+    hostsThis(plan),
   ];
   ask(["Remove ", named(device.name), " with the paper key"], { body, submit: "Continue", run });
 }

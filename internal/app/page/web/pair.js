@@ -29,6 +29,7 @@ export function pair() {
     box.show(
       p(named(n.name), " asks to join. Does it show the same check code?"),
       h("div", "check", n.check),
+      n.browser && note("warning", p("It lives in a browser. ", n.browser.caution)),
       n.returning && p("Its folder has been in this vault before, and brings any edits that the vault lacks."),
       n.was?.map((d) =>
         note("warning", p("Its folder was ", named(d.name), ", which stays paired. Remove that afterwards, unless another machine still uses it.")),

@@ -3,6 +3,7 @@
 import { call } from "./api.js";
 import { button, coalesced, field, form, passwordInput } from "./controls.js";
 import { h, hint, keep, note, p, row } from "./dom.js";
+import { otherUnlocking } from "./extras.js";
 import { summary } from "./standing.js";
 import { hasCommand } from "./where.js";
 import { sentence } from "./words.js";
@@ -44,14 +45,13 @@ export function lockedScreen() {
   const run = () => call("unlock", passphrase.value).finally(() => passphrase.select());
   const node = panel(
     "Unlock your vault",
-    form({ body: field("This device's passphrase", passphrase), submit: "Unlock", run }),
+    form({ body: field("This device's passphrase", passphrase), submit: "Unlock", run, others: otherUnlocking() }),
     h(
       "details",
       {},
       h("summary", {}, "Forgotten it?"),
-      hasCommand
-        ? p("Run ", h("code", {}, "keystead recover --keep-others"), " and give it your paper key. You then choose a new passphrase.")
-        : p("Your other devices have all that this one has synced. Remove it under Devices on one of them, clear this app's data, and pair it anew."),
+      p("Your paper key takes the vault back. You then choose a new passphrase."),
+      row(button("Use the paper key", () => dispatchEvent(new Event("recover")))),
     ),
   );
   node.append(news);

@@ -1,17 +1,20 @@
-// Making a vault, or joining one.
+// Making a vault, joining one, or taking one back.
 
 import { call, cancelCalls, hasCode } from "./api.js";
-import { button, field, form, input, passwordInput, toast } from "./controls.js";
+import { button, choice, field, form, input, paperKeyInput, passwordInput, toast } from "./controls.js";
 import { fill, h, hint, note, p, row } from "./dom.js";
-import { readServerList } from "./files.js";
+import { beforeSetup, otherCodeEntry } from "./extras.js";
+import { readChosen, readServerList } from "./files.js";
+import { recoveryQuestion } from "./recovery.js";
 import { panel } from "./screens.js";
 import { weakWarning } from "./strength.js";
+import { hasCommand } from "./where.js";
 import { count, nameTaken } from "./words.js";
 
 /** @typedef {(screen: HTMLElement) => void} Go */
 
-/** @param {boolean} again whether the folder has been in the vault before @param {() => void} done */
-export function setupScreen(again, done) {
+/** @param {"new" | "rejoin" | "recover"} why @param {() => void} done */
+export function setupScreen(why, done) {
   const node = h("div");
   /** @type {Go} */
   const go = (screen) => {
@@ -26,23 +29,26 @@ export function setupScreen(again, done) {
     p("Keystead keeps your passwords the same on all your devices. No server can read or change them."),
     option("Make a new vault", "This is my first device.", createScreen),
     option("Join my vault", "Another of my devices has it already.", joinScreen),
+    option("Recover from a backup", "I have the file and my paper key.", recoverScreen),
+    beforeSetup(),
   );
-  go(again ? joinScreen(go, done, done, true) : welcome);
+  go(why === "new" ? welcome : (why === "rejoin" ? joinScreen : recoverScreen)(go, done, done, true));
   return node;
 }
 
-/** @param {boolean} again */
-function deviceFields(again) {
-  const name = input({ required: true, placeholder: "laptop" });
+/** @param {boolean} again @param {boolean} asksForServers */
+function deviceFields(again, asksForServers = true) {
+  const name = input({ required: true, placeholder: hasCommand ? "laptop" : "phone" });
   const [passphrase, repeated] = [passwordInput(), passwordInput()];
   const servers = input({ type: "file" });
   const help = again ? "The one that this device has had." : "It unlocks this device alone. Five or more random words make a good one.";
+  const withNone = hasCommand ? "A vault with none syncs on the local network." : "A browser syncs only through them. A code names its own.";
   return {
     nodes: [
       field("Name of this device", name),
       field("Passphrase", passphrase, help),
       !again && [weakWarning(passphrase), field("Passphrase again", repeated)],
-      field("Server list (optional)", servers, "Servers carry encrypted edits between networks. A vault with none syncs on the local network."),
+      asksForServers && field("Server list (optional)", servers, `Servers carry encrypted edits between networks. ${withNone}`),
     ],
     async read() {
       if (!again && passphrase.value !== repeated.value) throw new Error("the two passphrases differ");
@@ -142,6 +148,35 @@ function joinScreen(go, done, back, again = false) {
     if (incomplete) toast(pairedInPart, "warning").classList.add("lasting");
     done();
   };
-  const body = [field("Code", code, "On the other device, choose Devices and then Pair a device."), fields.nodes];
+  const body = [field("Code", code, "On the other device, choose Devices and then Pair a device."), otherCodeEntry(code), fields.nodes];
   return firstStep(go, again ? "Pair this device again" : "Join my vault", { body, submit: "Join", run, others: button("Back", back) });
+}
+
+/** @param {Go} go @param {() => void} done @param {() => void} back @param {boolean} ownCopy whether it starts from this device's copy */
+function recoverScreen(go, done, back, ownCopy = false) {
+  const fields = deviceFields(false, false);
+  const [backup, signer, key] = [input({ type: "file", required: true }), input(), paperKeyInput()];
+  const keepOthers = input({ type: "checkbox", checked: ownCopy });
+  const working = () => go(panel("Recovering…", hint("This may take a minute.")));
+  const run = async () => {
+    const [{ device }, file] = [await fields.read(), await readChosen(backup, 1024)];
+    const asked = { ...device, paperKey: key.value.trim(), fromBackup: !ownCopy, keepOthers: keepOthers.checked, signer: signer.value.trim() };
+    working();
+    /** @param {StepOf<"recover">} step */
+    const onStep = (step) =>
+      go(
+        recoveryQuestion(step, (yes) => {
+          working();
+          return call("answer", { question: step.question, yes });
+        }),
+      );
+    await call("recover", asked, { file, onStep }).then(done);
+  };
+  const body = [
+    !ownCopy && [field("Backup", backup), field("Signer's ID", signer, "You were shown it when you backed up. It refuses a thief's backup.")],
+    field("Paper key", key),
+    fields.nodes,
+    choice(keepOthers, "Keep my other devices paired. Otherwise all of them are removed."),
+  ];
+  return firstStep(go, "Recover the vault", { body, submit: "Continue", run, others: button("Back", back) });
 }

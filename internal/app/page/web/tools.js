@@ -4,6 +4,7 @@ import { withoutCommands } from "./advice.js";
 import { call, download, hasCode } from "./api.js";
 import { ask, button, field, input, passwordInput, tell } from "./controls.js";
 import { bullets, fill, h, named, note, p } from "./dom.js";
+import { otherTools } from "./extras.js";
 import { readChosen, sameBytes } from "./files.js";
 import { changeServers } from "./servers.js";
 import { weakWarning } from "./strength.js";
@@ -153,6 +154,7 @@ export const toolsView = () => ({
       tool("Autofill copy", "Your logins and one-time codes, for an app that fills them in on an iPhone.", autofillCopy),
       tool("Back up", "The whole vault, in a file that only your paper key opens.", backup),
       tool("Change servers", "They carry encrypted edits between networks, and keep them for devices that are away.", changeServers),
+      otherTools().map(({ title, text, work }) => tool(title, text, work)),
     ),
   ),
   refresh() {},

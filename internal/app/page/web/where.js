@@ -1,4 +1,4 @@
-// Where the page is shown.
+// Where the page is shown. A browser that is a device itself has another file in this one's place.
 
-/** Whether this machine has the command. That serves the page on loopback alone, where no phone's app or extension comes from. */
-export const hasCommand = location.protocol === "http:" && location.hostname === "127.0.0.1";
+/** Whether this machine has the command. */
+export const hasCommand = true;

@@ -1,0 +1,13 @@
+// What a browser that is a device itself adds to the page. It has another file in this one's place.
+
+/** Other ways to unlock. @returns {Child} */
+export const otherUnlocking = () => null;
+
+/** Other ways to get an invitation's code into its box. @param {HTMLInputElement} _box @returns {Child} */
+export const otherCodeEntry = (_box) => null;
+
+/** Advice for one who has yet to set the device up. @returns {Child} */
+export const beforeSetup = () => null;
+
+/** @returns {{title: string, text: string, work: () => unknown}[]} */
+export const otherTools = () => [];
