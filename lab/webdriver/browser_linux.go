@@ -12,6 +12,8 @@ import (
 
 	"github.com/coder/websocket"
 	"github.com/coder/websocket/wsjson"
+
+	"keystead.example/keystead/lab/rig"
 )
 
 // Object is a JSON object.
@@ -24,6 +26,9 @@ type Browser struct {
 	conn  *websocket.Conn
 	calls int
 	tab   string
+
+	process *rig.Process
+	again   func() *Browser
 }
 
 // Call sends one BiDi command, and decodes its result.

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -12,7 +13,10 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/coder/websocket"
 
@@ -51,12 +55,45 @@ func (k Kind) Start(t *testing.T, proxy *net.TCPAddr, downloads string) *Browser
 	home, env := newHome(t)
 	profile := filepath.Join(home, "profile")
 	must(t, os.Mkdir(profile, 0o700))
-	if k == Chromium {
-		return startChromium(t, profile, env, proxy, downloads)
+	var start func() *Browser
+	start = func() (b *Browser) {
+		if k == Chromium {
+			b = startChromium(t, profile, env, proxy, downloads)
+		} else {
+			b = StartFirefox(t, profile, env, proxy, Object{
+				"browser.download.folderList": 2, "browser.download.dir": downloads, "browser.download.alwaysOpenPanel": false,
+				"dom.events.testing.asyncClipboard": true,
+			})
+		}
+		b.again = start
+		return b
 	}
-	return StartFirefox(t, profile, env, proxy, Object{
-		"browser.download.folderList": 2, "browser.download.dir": downloads, "browser.download.alwaysOpenPanel": false,
-		"dom.events.testing.asyncClipboard": true,
+	return start()
+}
+
+// Crash kills all of the browser's processes, and returns another with the same profile.
+func (b *Browser) Crash() *Browser {
+	b.process.KillAll()
+	Until(b.T, func() error {
+		if syscall.Kill(-b.process.Pid(), 0) == nil {
+			return errors.New("the browser has not ended")
+		}
+		return nil
+	})
+	return b.again()
+}
+
+// Slow lets the browser run only a quarter of the time, until the test ends. The developer tools' throttle spares workers.
+func (b *Browser) Slow() {
+	var pausing sync.WaitGroup
+	b.Cleanup(pausing.Wait)
+	pausing.Go(func() {
+		for b.Context().Err() == nil {
+			_ = syscall.Kill(-b.process.Pid(), syscall.SIGSTOP) // If it has ended, the test fails by itself.
+			time.Sleep(15 * time.Millisecond)
+			_ = syscall.Kill(-b.process.Pid(), syscall.SIGCONT)
+			time.Sleep(5 * time.Millisecond)
+		}
 	})
 }
 
@@ -86,10 +123,10 @@ func StartFirefox(t *testing.T, profile string, env []string, proxy *net.TCPAddr
 		fmt.Fprintf(&prefs, "user_pref(%q, %s);\n", name, encoded)
 	}
 	must(t, os.WriteFile(filepath.Join(profile, "user.js"), []byte(prefs.String()), 0o600))
-	address, err := launch(t, env, "WebDriver BiDi listening on ",
+	process, address, err := launch(t, env, "WebDriver BiDi listening on ",
 		"firefox-esr", "--headless", "--profile", profile, "--remote-debugging-port", "0", "--remote-allow-system-access")
 	must(t, err)
-	return connect(t, Firefox, address, Object{})
+	return connect(t, Firefox, process, address, Object{})
 }
 
 // startChromium goes through chromedriver, since Chromium itself does not speak BiDi.
@@ -106,14 +143,15 @@ func startChromium(t *testing.T, profile string, env []string, proxy *net.TCPAdd
 		args = append(args, "--no-sandbox") // It does not start as root otherwise.
 	}
 	var port string
+	var process *rig.Process
 	Until(t, func() (err error) {
 		// It takes any free port of IPv6, and gives up if that number is in use in IPv4.
-		if port, err = launch(t, env, "started successfully on port ", "chromedriver", "--port=0"); err != nil && !strings.Contains(err.Error(), "port not available") {
+		if process, port, err = launch(t, env, "started successfully on port ", "chromedriver", "--port=0"); err != nil && !strings.Contains(err.Error(), "port not available") {
 			t.Fatal(err)
 		}
 		return err
 	})
-	return connect(t, Chromium, "ws://127.0.0.1:"+strings.TrimSuffix(port, "."), Object{"goog:chromeOptions": Object{
+	return connect(t, Chromium, process, "ws://127.0.0.1:"+strings.TrimSuffix(port, "."), Object{"goog:chromeOptions": Object{
 		"binary": binary, "args": args, "prefs": Object{
 			"download.default_directory":                                 downloads,
 			"profile.default_content_setting_values.automatic_downloads": 1,
@@ -123,7 +161,7 @@ func startChromium(t *testing.T, profile string, env []string, proxy *net.TCPAdd
 }
 
 // launch runs a program until the test ends, and returns the rest of the line in which it says that it listens.
-func launch(t *testing.T, env []string, listens, program string, args ...string) (rest string, ended error) {
+func launch(t *testing.T, env []string, listens, program string, args ...string) (_ *rig.Process, rest string, ended error) {
 	t.Helper()
 	ours, theirs, err := os.Pipe()
 	must(t, err)
@@ -146,10 +184,10 @@ func launch(t *testing.T, env []string, listens, program string, args ...string)
 		ended = fmt.Errorf("%s ended as it started, and said %q", program, said)
 		return nil
 	})
-	return rest, ended
+	return process, rest, ended
 }
 
-func connect(t *testing.T, kind Kind, address string, capabilities Object) *Browser {
+func connect(t *testing.T, kind Kind, process *rig.Process, address string, capabilities Object) *Browser {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), Patience)
 	defer cancel()
@@ -159,7 +197,7 @@ func connect(t *testing.T, kind Kind, address string, capabilities Object) *Brow
 	}
 	conn.SetReadLimit(-1)
 	t.Cleanup(func() { _ = conn.CloseNow() })
-	b := &Browser{T: t, Kind: kind, conn: conn}
+	b := &Browser{T: t, Kind: kind, conn: conn, process: process}
 	must(t, b.Call("session.new", Object{"capabilities": Object{"alwaysMatch": capabilities}}, nil))
 	return b
 }

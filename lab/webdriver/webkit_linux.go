@@ -29,7 +29,7 @@ func StartWebKit(t *testing.T, proxy *net.TCPAddr) *WebKit {
 		}
 	}
 	_, env := newHome(t)
-	display, err := launch(t, env, "display ", "sh", "-c", `Xvfb -displayfd 1 -nolisten tcp -screen 0 1280x900x24 | sed -u 's/^/display /'`)
+	_, display, err := launch(t, env, "display ", "sh", "-c", `Xvfb -displayfd 1 -nolisten tcp -screen 0 1280x900x24 | sed -u 's/^/display /'`)
 	must(t, err)
 	env = append(env, "DISPLAY=:"+display, "WEBKIT_DISABLE_COMPOSITING_MODE=1", "NO_AT_BRIDGE=1")
 

@@ -3,6 +3,7 @@ package browser
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -44,22 +45,40 @@ type story struct {
 func TestTheWebApp(t *testing.T) {
 	testrun.Long(t)
 	t.Parallel()
+	inEachEngine(t, func(s *story) {
+		for _, step := range []func(){
+			s.pair, s.editOffline, s.mergeAConflict, s.lockWhenHidden, s.unlockByFingerprint, s.fillTheQuota, s.openASecondTab, s.update, s.flagAFork,
+			s.loseTheStorage, s.recoverFromABackup,
+		} {
+			step()
+		}
+	})
+}
+
+// inEachEngine tells a story that begins with the app open, and not yet paired.
+func inEachEngine(t *testing.T, tell func(*story)) {
 	built, bin := t.TempDir(), t.TempDir()
 	wasmtest.WatchSources(t, wasmbuild.Program)
 	must(0, wasmbuild.Into(t.Context(), built, 0))
 	must(0, rig.Build(t.Context(), "", bin, "cmd/keystead-server"))
-	tell := func(t *testing.T, browser tabs) {
+	in := func(t *testing.T, browser tabs) {
 		s := &story{owner: owner{t, browser}, built: built}
 		s.begin(startServers(t, filepath.Join(bin, "keystead-server")))
-		for _, step := range []func(){s.pair, s.editOffline, s.mergeAConflict, s.lockWhenHidden, s.unlockByFingerprint, s.openASecondTab, s.update, s.flagAFork, s.loseTheStorage, s.recoverFromABackup} {
-			step()
-		}
+		tell(s)
 	}
-	webdriver.InEach(t, func(t *testing.T, kind webdriver.Kind) { tell(t, kind.Start(t, wasmtest.NoProxy(t), t.TempDir())) })
+	webdriver.InEach(t, func(t *testing.T, kind webdriver.Kind) { in(t, kind.Start(t, wasmtest.NoProxy(t), t.TempDir())) })
 	t.Run("webkit", func(t *testing.T) {
 		t.Parallel()
-		tell(t, webdriver.StartWebKit(t, wasmtest.NoProxy(t)))
+		in(t, webdriver.StartWebKit(t, wasmtest.NoProxy(t)))
 	})
+}
+
+// chromium returns nil in another engine.
+func (s *story) chromium() *webdriver.Browser {
+	if b, ok := s.tabs.(*webdriver.Browser); ok && b.Kind == webdriver.Chromium {
+		return b
+	}
+	return nil
 }
 
 // network stands between the devices and the servers, and can be cut.
@@ -153,7 +172,7 @@ func (s *story) join(name string, giveCode func(code string)) {
 		}
 		return true
 	}))
-	s.sees("First Bank")
+	s.sees("Records")
 }
 
 func (s *story) paste(code string) { s.fill("Code", code) }
@@ -177,8 +196,8 @@ func (s *story) showToTheCamera(code string) {
 
 // unlockByFingerprint uses Chromium's virtual authenticator.
 func (s *story) unlockByFingerprint() {
-	b, ok := s.tabs.(*webdriver.Browser)
-	if !ok || b.Kind != webdriver.Chromium {
+	b := s.chromium()
+	if b == nil {
 		return
 	}
 	var added struct{ AuthenticatorID string }
@@ -232,7 +251,7 @@ func (s *story) mergeAConflict() {
 	s.until(`dispatchEvent(new Event("online"))`)
 	awaitRecord(s.T, s.laptop, "Offline")
 	s.click("Review")
-	s.until(`[...document.querySelectorAll(".side")].find(e => e.textContent.includes("laptop")).querySelector("button:not(.quiet)").click()`)
+	s.until(`[...document.querySelectorAll(".side button")].find(e => e.textContent === "Keep this" && e.closest(".side").textContent.includes("laptop")).click()`)
 	s.sees("Nothing needs you")
 	s.reads("First Bank", "from the laptop")
 	for events := s.laptop.Events(bounded(s.T)); len(must(s.laptop.Conflicts())) > 0; {
@@ -263,6 +282,25 @@ func (s *story) lockWhenHidden() {
 	s.unlock()
 }
 
+// fillTheQuota needs Chromium, whose quota can change while it runs. The store's own tests fill Firefox's.
+func (s *story) fillTheQuota() {
+	b, origin := s.chromium(), strings.TrimSuffix(s.address, "/")
+	if b == nil {
+		return
+	}
+	b.DevTools("Storage.overrideQuotaForOrigin", object{"origin": origin, "quotaSize": 1}, nil)
+	webdriver.Until(s.T, func() error { // The browser goes by its last look at the quota for half a minute.
+		if err := s.trySave("Large", rand.Text()); err == nil || !strings.Contains(err.Error(), "no more room") {
+			return fmt.Errorf("a save with no room gave %w", err)
+		}
+		return nil
+	})
+	s.reads("Mail", "Mail")
+	b.DevTools("Storage.overrideQuotaForOrigin", object{"origin": origin}, nil)
+	webdriver.Until(s.T, func() error { return s.trySave("Roomy", "Roomy") })
+	awaitRecord(s.T, s.laptop, "Roomy")
+}
+
 func (s *story) openASecondTab() {
 	second := s.Open(s.address)
 	s.sees("open in another tab")
@@ -279,13 +317,18 @@ func (s *story) openASecondTab() {
 	s.Show(s.tab)
 }
 
-func (s *story) update() {
+// appendToLoader serves another version of the app.
+func (s *story) appendToLoader(script string) {
 	next := s.TempDir()
 	must(0, os.CopyFS(next, os.DirFS(s.built)))
 	loader := filepath.Join(next, webapp.Loader)
-	must(0, os.WriteFile(loader, append(must(os.ReadFile(loader)), "// another version"...), 0o600))
+	must(0, os.WriteFile(loader, append(must(os.ReadFile(loader)), script...), 0o600))
 	s.built = next
 	s.serve()
+}
+
+func (s *story) update() {
+	s.appendToLoader("// another version")
 	s.until(`document.dispatchEvent(new Event("visibilitychange"))`)
 	s.sees("A new version of Keystead is ready")
 	s.reads("Second", "Second") // It goes on until the owner says so.
