@@ -8,9 +8,12 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"os"
 	"os/exec"
 	"strconv"
+	"syscall"
 	"testing"
+	"time"
 
 	"keystead.example/keystead/lab/rig"
 )
@@ -29,40 +32,57 @@ func StartWebKit(t *testing.T, proxy *net.TCPAddr) *WebKit {
 		}
 	}
 	_, env := newHome(t)
-	_, display, err := launch(t, env, "display ", "sh", "-c", `Xvfb -displayfd 1 -nolisten tcp -screen 0 1280x900x24 | sed -u 's/^/display /'`)
+	_, display, err := launch(t, env, "display ", "sh", "-c", `Xvfb -displayfd 1 -nolisten tcp -noreset -screen 0 1280x900x24 | sed -u 's/^/display /'`)
 	must(t, err)
 	env = append(env, "DISPLAY=:"+display, "WEBKIT_DISABLE_COMPOSITING_MODE=1", "NO_AT_BRIDGE=1")
 
-	// The driver cannot choose a port, so it may find this one taken, and is then started again.
 	w := &WebKit{t: t}
-	var driver *rig.Process
-	Until(t, func() error {
-		if driver == nil {
-			free, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-			must(t, errors.Join(err, free.Close()))
-			w.session = "http://" + free.Addr().String() + "/session"
-			cmd := rig.Command(context.Background(), "WebKitWebDriver", "--host=127.0.0.1", "--port="+strconv.Itoa(free.Addr().(*net.TCPAddr).Port))
-			cmd.Env = env
-			driver, err = rig.Start(cmd)
-			must(t, err)
-			t.Cleanup(driver.KillAll)
+	Until(t, func() error { return w.start(env, proxy) })
+	return w
+}
+
+// start may have to be tried again. The driver's port can be taken before it listens. And on a busy machine about one browser
+// in twenty ends as it starts, with no word of why, and the driver then never answers.
+func (w *WebKit) start(env []string, proxy *net.TCPAddr) error {
+	free, err := new(net.ListenConfig).Listen(w.t.Context(), "tcp", "127.0.0.1:0")
+	must(w.t, err)
+	must(w.t, free.Close())
+	cmd := rig.Command(context.Background(), "WebKitWebDriver", "--host=127.0.0.1", "--port="+strconv.Itoa(free.Addr().(*net.TCPAddr).Port))
+	cmd.Env = env
+	driver, err := rig.Start(cmd)
+	must(w.t, err)
+	w.t.Cleanup(driver.KillAll)
+	started := make(chan struct{})
+	defer close(started)
+	go func() {
+		for {
+			select {
+			case <-started:
+				return
+			case <-time.After(5 * time.Second):
+			}
+			if children, err := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", driver.Pid())); err == nil && len(children) == 0 {
+				driver.KillAll()
+			}
 		}
+	}()
+
+	w.session = "http://" + free.Addr().String() + "/session"
+	wanted := Object{"proxy": Object{"proxyType": "manual", "httpProxy": proxy.String(), "sslProxy": proxy.String(), "noProxy": []string{"127.0.0.1", "localhost"}}}
+	for {
 		var made struct{ SessionID string }
-		err := w.post("", Object{"capabilities": Object{"alwaysMatch": Object{
-			"proxy": Object{"proxyType": "manual", "httpProxy": proxy.String(), "sslProxy": proxy.String(), "noProxy": []string{"127.0.0.1", "localhost"}},
-		}}}, &made)
+		if err := w.post("", Object{"capabilities": Object{"alwaysMatch": wanted}}, &made); err == nil {
+			w.session += "/" + made.SessionID
+			return nil
+		} else if !errors.Is(err, syscall.ECONNREFUSED) {
+			return err
+		}
 		select {
 		case <-driver.Done():
-			driver = nil
-			return errors.Join(err, errors.New("the driver has ended"))
-		default:
+			return errors.New("WebKit's driver has ended")
+		case <-time.After(50 * time.Millisecond):
 		}
-		if err == nil {
-			w.session += "/" + made.SessionID
-		}
-		return err
-	})
-	return w
+	}
 }
 
 func (w *WebKit) post(command string, params Object, result any) error {
