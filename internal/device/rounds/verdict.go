@@ -79,7 +79,7 @@ func whyUnheard(u tally.Unheard) string {
 
 // whyShort says which mailboxes of a place do not count, and why.
 func whyShort(read tally.Count, onEarlierList bool) string {
-	if read.Place[0].Convicted { // Such a one is in a place only if all are.
+	if !slices.ContainsFunc(read.Place, func(m tally.Mailbox) bool { return !m.Convicted }) {
 		return "every mailbox of the list has been caught lying (set a list with another)"
 	}
 	var unread, lost, faults []string

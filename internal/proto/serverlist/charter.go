@@ -50,7 +50,6 @@ func (l *List) SignCharter(publisher ed25519.PrivateKey, keeper wire.Key, operat
 		c.Number, c.Unknown = l.Charter.Number+1, l.Charter.Unknown
 	}
 	l.Charter, l.Publisher, l.Signature = c, wire.Key{}, [64]byte{}
-	l.Serial = 0 // A thief of the last keeper's key may have used them all.
 	c.Signature = [64]byte(ed25519.Sign(publisher, l.charterText()))
 }
 

@@ -76,6 +76,9 @@ func parseCurrent(text source) (*List, error) {
 	if len(l.Relays)+len(l.Mailboxes) > MaxServers {
 		return nil, fmt.Errorf("more than %d servers", MaxServers)
 	}
+	if n := l.CountAnchors(); n[0]+n[1]+n[2]+n[3] > maxAnchors {
+		return nil, fmt.Errorf("more than %d anchors, past and present", maxAnchors)
+	}
 	if l.URL != "" && !validURL(l.URL, !l.HasToken()) {
 		o.fail(fmt.Errorf("%w; http:// will do if no server has a token", errURL), "url")
 	}
@@ -141,6 +144,7 @@ func readListing(o object, name string) (e Listing) {
 		Weight: uint16(o.number("weight", 1, MaxWeight)), Can: o.words("can", maxWords), Network: o.line("network"), Until: int64(o.number("until", 0, maxNumber)),
 	}
 	o.hex("vouch", e.Vouch[:])
+	e.Anchor = readAnchor(o)
 	e.Unknown = o.unknown()
 	return e
 }
@@ -154,6 +158,9 @@ func (e Listing) fields() fields {
 		with("weight", e.Weight, e.Weight > 1).
 		with("can", e.Can, len(e.Can) > 0).
 		with("network", e.Network, e.Network != "").
+		with("anchor", e.Anchor.Group, e.Anchor.Group != 0).
+		with("anchor_from", e.Anchor.From, e.Anchor.From != 0).
+		with("anchor_to", e.Anchor.To, e.Anchor.To != 0).
 		with("retiring", true, e.Retiring).
 		with("until", e.Until, e.Until != 0).
 		with("vouch", hex.EncodeToString(e.Vouch[:]), e.Vouch != [64]byte{}).

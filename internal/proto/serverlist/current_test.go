@@ -93,7 +93,7 @@ func TestTheSignatureCoversEveryKeyOfVersion3(t *testing.T) {
 	l.Sign(keyOf("keeper"), time.Unix(1e9, 0))
 	for _, change := range [][2]string{
 		{"wss://", "ws://"}, {`"weight":16`, `"weight":17`}, {Gateway, "other"}, {`"n3"`, `"n4"`}, {"12345", "12346"}, {`"retiring":true,`, ""},
-		{"1h0m0s", "2h"}, {`"number":1`, `"number":2`}, {`"serial"`, `"require":["x"],"serial"`}, {`"addr"`, `"token":"","later":0,"addr"`},
+		{"1h0m0s", "2h"}, {`"weight"`, `"anchor":1,"weight"`}, {`"number":1`, `"number":2`}, {`"serial"`, `"require":["x"],"serial"`}, {`"addr"`, `"token":"","later":0,"addr"`},
 	} {
 		if _, err := Parse(bytes.Replace(l.Marshal(), []byte(change[0]), []byte(change[1]), 1)); !errors.Is(err, ErrSignature) {
 			t.Errorf("with %s for %s: %v", change[1], change[0], err)

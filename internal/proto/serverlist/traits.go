@@ -29,11 +29,12 @@ type Traits struct {
 	Vouch [64]byte
 	// Until is when a retiring server stops, in Unix seconds, or 0. It is for people: no clock affects rank.
 	Until   int64
+	Anchor  Anchor
 	Unknown Unknown
 }
 
 func (t *Traits) isZero() bool {
-	return t.Weight <= 1 && t.Can == nil && t.Network == "" && t.Vouch == [64]byte{} && t.Until == 0 && t.Unknown == nil
+	return t.Weight <= 1 && t.Can == nil && t.Network == "" && t.Vouch == [64]byte{} && t.Until == 0 && t.Anchor == Anchor{} && t.Unknown == nil
 }
 
 // post is a server in one role.

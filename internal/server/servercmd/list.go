@@ -120,8 +120,10 @@ func addServer(notes io.Writer, list *serverlist.List, role wire.Role, e serverl
 		fmt.Fprintf(notes, "%q had another key, %x, which is now removed\n", old.Addr, old.Key)
 	}
 	// No server prints what only the publisher knows.
+	e.Anchor = serverlist.Anchor{}
 	if old, ok := list.Find(role, e.Key); ok {
 		had := list.Traits(role, e.Key)
+		e.Anchor = had.Anchor
 		e.Token, e.Weight, e.Network = cmp.Or(e.Token, old.Token), cmp.Or(e.Weight, had.Weight), cmp.Or(e.Network, had.Network)
 		if e.Operator == old.Operator {
 			e.Vouch = cmp.Or(e.Vouch, had.Vouch)
@@ -164,25 +166,30 @@ func readNamed(path, name string) (list *serverlist.List, keys []wire.Key, err e
 	return list, keys, nil
 }
 
-// keysAt returns the keys with which an address is listed, in either role.
+// keysAt returns the keys with which an address is listed, in either role. It leaves out those that stay only for having been anchors.
 func keysAt(list *serverlist.List, addr string) (keys []wire.Key) {
 	for _, s := range slices.Concat(list.Relays, list.Mailboxes) {
-		if strings.EqualFold(s.Addr, addr) && !slices.Contains(keys, s.Key) {
+		former := slices.Contains(list.Retiring, s.Key) && list.Traits(wire.Mailbox, s.Key).Anchor.To != 0
+		if strings.EqualFold(s.Addr, addr) && !former && !slices.Contains(keys, s.Key) {
 			keys = append(keys, s.Key)
 		}
 	}
 	return keys
 }
 
+// removeServers only retires one that has been an anchor, since devices on earlier editions count it.
 func removeServers(list *serverlist.List, keys []wire.Key) (removed []wire.Server) {
-	named := func(s wire.Server) bool {
-		if slices.Contains(keys, s.Key) {
-			removed = append(removed, s)
-		}
-		return slices.Contains(keys, s.Key)
-	}
-	list.Relays, list.Mailboxes = slices.DeleteFunc(list.Relays, named), slices.DeleteFunc(list.Mailboxes, named)
+	named := func(s wire.Server) bool { return slices.Contains(keys, s.Key) }
+	removed = slices.DeleteFunc(slices.Concat(list.Relays, list.Mailboxes), func(s wire.Server) bool { return !named(s) })
+	list.Relays = slices.DeleteFunc(list.Relays, named)
 	list.Retiring = slices.DeleteFunc(list.Retiring, func(key wire.Key) bool { return slices.Contains(keys, key) })
+	for _, key := range keys {
+		if list.EndAnchor(key) {
+			list.Retiring = append(list.Retiring, key)
+		} else {
+			list.Mailboxes = slices.DeleteFunc(list.Mailboxes, func(s wire.Server) bool { return s.Key == key })
+		}
+	}
 	return removed
 }
 
@@ -281,6 +288,10 @@ func describe(w io.Writer, data []byte) error {
 	}
 	if keys := list.UnknownKeys(); keys != nil {
 		fmt.Fprintf(w, "warning: this release ignores the keys %q\n", keys)
+	}
+	anchors := list.CountAnchors()
+	if anchors != [len(anchors)]int{} && slices.Contains(anchors[1:], 0) {
+		fmt.Fprintf(w, "warning: the groups of anchors have %v mailboxes, and vaults use none while one is empty\n", anchors[1:])
 	}
 	signed := "not signed"
 	if list.Signed() {

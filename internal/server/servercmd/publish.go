@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -47,6 +48,7 @@ func publisherCommands() []*cobra.Command {
 	retire.Flags().Duration("in", 0, "say in the list that it stops after this long")
 	return []*cobra.Command{
 		probe, roll, retire,
+		{Use: "anchor FILE ADDRESS|KEY 1|2|3", Short: "Make a long-lived mailbox an anchor, in one of three groups", Args: cobra.ExactArgs(3), RunE: inTurn(listAnchor)},
 		{Use: "convict FILE PROOF...", Short: "Remove the mailboxes that proofs show to have lied", Args: cobra.MinimumNArgs(2), RunE: inTurn(listConvict)},
 	}
 }
@@ -57,12 +59,25 @@ func listRetire(cmd *cobra.Command, args []string) error {
 		return err
 	}
 	list.Retiring = append(list.Retiring, keys...)
+	list.EndAnchor(keys[0])
 	if in, _ := cmd.Flags().GetDuration("in"); in > 0 {
 		for _, role := range []wire.Role{wire.Relay, wire.Mailbox} {
 			t := list.Traits(role, keys[0])
 			t.Until = time.Now().Add(in).Unix()
 			list.SetTraits(role, keys[0], t)
 		}
+	}
+	return writeList(cmd, args[0], list)
+}
+
+func listAnchor(cmd *cobra.Command, args []string) error {
+	list, keys, err := readNamed(args[0], args[1])
+	if err != nil {
+		return err
+	}
+	group, _ := strconv.ParseUint(args[2], 10, 8) // A bad one is out of range.
+	if err := list.StartAnchor(keys[0], uint8(group)); err != nil {
+		return err
 	}
 	return writeList(cmd, args[0], list)
 }
@@ -116,7 +131,7 @@ func listConvict(cmd *cobra.Command, args []string) error {
 	for _, s := range removed {
 		fmt.Fprintf(cmd.OutOrStdout(), "removed %q, which signed two receipts that contradict each other\n", s.Addr)
 	}
-	if removed == nil {
+	if len(removed) == 0 {
 		_, err := fmt.Fprintln(cmd.OutOrStdout(), "the proofs hold, but the list has none of those servers")
 		return err
 	}

@@ -113,6 +113,11 @@ func (m *Map) Choose(c Conditions) (want []Choice, reach Reach) {
 			}
 		}
 	}
+	for _, p := range m.places {
+		if c.Standby && (p.mayBeHere == nil || m.anyPeer(p.mayBeHere)) || c.Listen && p.lasting {
+			want = m.chooseDraining(m.chooseAnchors(want, p, c.Health), p)
+		}
+	}
 	return want, reach
 }
 

@@ -19,6 +19,9 @@
 // there carries the later `servers` acts and their signers' admissions, up to 32 KiB. A new list is a reason for a
 // visit. A device whose servers are all failing uses all six mailboxes of those lists.
 //
+// On a list with anchors, those are on standby with the further ranks, and an earlier edition is used only to fetch what a peer on it
+// has told of.
+//
 // A convicted mailbox stays in use while a peer's act digest differs, if fewer than three others are left or that peer
 // has stopped addressing its envelopes to this device.
 package routes

@@ -13,7 +13,7 @@ import (
 // furtherSources is how many servers of each role are tried in one hour, besides the vault's own.
 const furtherSources = 32
 
-// EditionSources returns the servers to ask for a later edition, in order. The vault's first relay learns nothing new from that.
+// EditionSources returns the servers to ask for a later edition, in order. The vault's first relay learns nothing new from that, and its anchors outlast the churn.
 // The others differ from hour to hour, so that a device whose list is mostly gone finds one that is left.
 func EditionSources(r *replica.Replica) (servers []wire.Server) {
 	list := r.Editions.Servers()
@@ -29,6 +29,8 @@ func EditionSources(r *replica.Replica) (servers []wire.Server) {
 		return list.Without(role, func(s wire.Server) bool { return !list.Can(role, s.Key, serverlist.Editions) })
 	}
 	add(able(wire.Relay).Rank(secret.Derive("rank"), wire.Relay, 1)...)
+	eras := list.Eras(secret.Derive("rank"))
+	add(slices.DeleteFunc(eras[len(eras)-1].Anchors, func(s wire.Server) bool { return !list.Can(wire.Mailbox, s.Key, serverlist.Editions) })...)
 	lot := secret.Derive("sources", binary.BigEndian.AppendUint64(nil, uint64(r.Now()/time.Hour.Milliseconds())))
 	for _, role := range []wire.Role{wire.Mailbox, wire.Relay} {
 		add(able(role).Rank(lot, role, furtherSources)...)

@@ -12,7 +12,7 @@ import (
 // joins reports whether a peer's news may be at a place, or the peer may look there for this device's. That is so where
 // its latest statement allows, and at home: either may have moved on, by a removal of which the other has not heard.
 func (p *place) joins(peer *replica.Peer) bool {
-	return p.mayBeHere == nil || p.lasting || !p.extra && p.mayBeHere(peer)
+	return p.mayBeHere == nil || p.lasting || !p.extra && p.mayBeHere(peer) && (p.anchored == nil || !p.anchored(peer))
 }
 
 // Current returns the first six mailboxes of the current place.
@@ -23,11 +23,13 @@ func (m *Map) Current() []int {
 	return m.places[0].inner()
 }
 
-// PlacesOf returns the first six mailboxes of each place that joins this device and a peer.
-func (m *Map) PlacesOf(peer *replica.Peer) (places [][]int) {
+// PlacesOf returns what counts in each place that joins this device and a peer, for each era in which that may be.
+func (m *Map) PlacesOf(peer *replica.Peer) (places []Counted) {
 	for _, p := range m.places {
 		if p.joins(peer) {
-			places = append(places, p.inner())
+			for _, e := range p.erasOf(peer) {
+				places = append(places, p.counted(e.anchors))
+			}
 		}
 	}
 	return places
@@ -41,6 +43,11 @@ func (m *Map) KeptUpBy(peer *replica.Peer) (routes []int) {
 			routes = append(routes, p.mailboxes...)
 		} else if p.joins(peer) {
 			routes = append(routes, p.inner()...)
+		} else {
+			continue
+		}
+		for _, e := range p.erasOf(peer) {
+			routes = withOthers(routes, e.anchors)
 		}
 	}
 	return routes

@@ -35,6 +35,14 @@ type Route struct {
 // however long it slept and whatever backup it was restored from.
 type place struct {
 	relays, mailboxes []int // indexes into Map.Routes, by rank
+	// eras and draining are empty unless its list is the latest known edition, with that serial.
+	// since then returns the earliest that a peer may be on.
+	eras     []era
+	draining []int
+	serial   uint64
+	since    func(*replica.Peer) uint64
+	// anchored reports whether a peer counts the anchors of a later edition, and so nothing here. It may be nil.
+	anchored func(*replica.Peer) bool
 	// convicted holds the convicted mailboxes near the top, and few says that hardly any others remain.
 	convicted []int
 	few       bool
@@ -96,10 +104,12 @@ func New(r *replica.Replica, noServers, wide bool) *Map {
 		return m
 	}
 	unmoved := func(p *replica.Peer) bool { return removal != nil && !r.Peers.Confirmed(p, removal) }
-	first := m.addPlace(secret, list)
+	first, since := m.addPlace(secret, list), r.Places.EarliestSerial()
+	m.addAnchors(first, secret, list, since)
 	if removal != nil {
 		first = m.addPlace(r.Places.HomeSecret(), list)
 		first.mayBeHere, first.lasting = unmoved, true
+		m.addAnchors(first, r.Places.HomeSecret(), list, since)
 	}
 	for _, former := range r.Places.FormerPlaces() {
 		p := m.addPlace(former.Secret, list)
@@ -115,14 +125,22 @@ func New(r *replica.Replica, noServers, wide bool) *Map {
 	m.outdated = func() bool { return otherList() || m.homeIsFull(first) != full }
 	for i, earlier := range lists {
 		retired := earlier.Replaced == nil || i+1 < len(lists) && lists[i+1].Replaced == earlier.Replaced
-		home := m.addPlace(r.Places.HomeSecret(), earlier.List)
-		home.mayBeHere, home.visited, home.act, home.retired = earlier.MayUse, earlier.Visited, earlier.Replaced, retired
-		home.stated = earlier.Stated
-		if removal == nil {
-			continue
+		add := func(secret crypt.Secret) *place {
+			p := m.addPlace(secret, earlier.List)
+			p.stated, p.retired, p.anchored = earlier.Stated, retired, earlier.Anchored
+			// The anchors tell of such a peer's edits, but a backlog lies only in the usual mailboxes of its own edition.
+			p.mayBeHere = func(peer *replica.Peer) bool {
+				return earlier.MayUse(peer) && (!earlier.Anchored(peer) || r.Contact.MustFetchFrom(peer))
+			}
+			if !retired {
+				m.addAnchors(p, secret, earlier.List, earlier.Since)
+			}
+			return p
 		}
-		moved := m.addPlace(secret, earlier.List)
-		moved.mayBeHere, moved.stated, moved.retired = earlier.MayUse, earlier.Stated, retired
+		home := add(r.Places.HomeSecret())
+		if home.visited, home.act = earlier.Visited, earlier.Replaced; removal != nil {
+			add(secret)
+		}
 	}
 	return m
 }
@@ -143,7 +161,8 @@ func (m *Map) FormerList(path wire.Path) (act *format.Revision) {
 
 // hasMailbox leaves out the places of earlier keys, which say nothing of which list a mailbox is on.
 func (m *Map) hasMailbox(p *place, path wire.Path) bool {
-	return p.abandoned == nil && slices.ContainsFunc(p.mailboxes, func(route int) bool { return m.Routes[route].Path == path })
+	is := func(route int) bool { return m.Routes[route].Path == path }
+	return p.abandoned == nil && (slices.ContainsFunc(p.mailboxes, is) || slices.ContainsFunc(p.eras, func(e era) bool { return slices.ContainsFunc(e.anchors, is) }))
 }
 
 func (m *Map) addPlace(secret crypt.Secret, list *serverlist.List) *place {

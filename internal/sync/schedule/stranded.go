@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"slices"
 	"time"
 
 	"keystead.example/keystead/internal/sync/tally"
@@ -12,7 +13,9 @@ func (s *Scheduler) Stranded() bool {
 		return false
 	}
 	failing := func(route int) bool { return s.dials.routed[route].Failing }
-	return s.dials.cutOff != 0 || s.atlas.Working(failing) < tally.ToRead(len(s.atlas.Current()))
+	anchors := s.atlas.CountedHere().Anchors
+	working := slices.DeleteFunc(slices.Clone(anchors), failing)
+	return s.dials.cutOff != 0 || len(working) < tally.ToRead(len(anchors)) || s.atlas.Working(failing) < tally.ToRead(len(s.atlas.Current()))
 }
 
 // InquiredAt returns when the latest inquiry began, or zero if none is under way.

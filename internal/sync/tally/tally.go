@@ -17,6 +17,8 @@ func ToWrite(n int) int { return n + 1 - ToRead(n) }
 // Mailbox is what one has said since a sync began.
 type Mailbox struct {
 	Addr string
+	// Beside says that it does not count, since the place has anchors and it is none. It may still have the backlog that they tell of.
+	Beside bool
 	// Read says that it has shown all that it holds.
 	Read bool
 	// Lost says that it may have lost or withheld a deposit of the peer in question.
@@ -33,8 +35,13 @@ type Mailbox struct {
 	Convicted bool
 }
 
-// Place is the first six mailboxes of one ranking, or as many as its list has.
+// Place is the first six mailboxes of one ranking, or as many as its list has, and then any other anchors.
 type Place []Mailbox
+
+// counted returns the mailboxes that count.
+func (p Place) counted() Place {
+	return slices.DeleteFunc(slices.Clone(p), func(m Mailbox) bool { return m.Beside })
+}
 
 func (p Place) count(pass func(Mailbox) bool) (n int) {
 	for _, m := range p {
@@ -48,9 +55,10 @@ func (p Place) count(pass func(Mailbox) bool) (n int) {
 // Beyond the usual mailboxes an author leaves only word of a backlog. A reader is then behind that author, unless the
 // author has forgotten it. So such a mailbox must not stand in for a usual one.
 func (p Place) reads() Count {
-	read := Count{Place: p, Needed: ToRead(len(p))}
+	read := Count{Place: p.counted()}
+	read.Needed = ToRead(len(read.Place))
 	for rank, m := range p {
-		if m.Read && !m.Lost && (!m.Announces || rank < mostRead) {
+		if m.Read && !m.Beside && !m.Lost && (!m.Announces || rank < mostRead) {
 			read.Got++
 		}
 	}
@@ -59,9 +67,10 @@ func (p Place) reads() Count {
 
 // Word of a backlog keeps a reader from succeeding without it, but is worth nothing unless the backlog lies somewhere.
 func (p Place) writes() Count {
-	left := Count{Place: p, Needed: ToWrite(len(p))}
+	left := Count{Place: p.counted()}
+	left.Needed = ToWrite(len(left.Place))
 	if slices.ContainsFunc(p, func(m Mailbox) bool { return m.Written }) {
-		left.Got = p.count(func(m Mailbox) bool { return m.Written || m.Told })
+		left.Got = left.Place.count(func(m Mailbox) bool { return m.Written || m.Told })
 	}
 	return left
 }

@@ -1,6 +1,7 @@
 package places
 
 import (
+	"cmp"
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
@@ -24,6 +25,10 @@ type EarlierList struct {
 	MayUse func(*peers.Peer) bool
 	// Stated reports whether Replaced is the act that a peer has last confirmed. Only a replaced list's last edition has it.
 	Stated func(*peers.Peer) bool
+	// Since returns the earliest serial of its list that a peer may be on. Anchored reports whether this is not the latest
+	// edition, and all since that serial have had anchors.
+	Since    func(*peers.Peer) uint64
+	Anchored func(*peers.Peer) bool
 
 	// leftAt is when its successor was set or came. If that is an act, leftPos is its position in this device's log.
 	leftAt  int64
@@ -43,10 +48,15 @@ func (pl *Places) EarlierLists() (earlier []EarlierList, outdated func() bool) {
 	if inForce == nil {
 		return nil, func() bool { return false }
 	}
+	stated := pl.statedLists()
 	add := func(e *editions.Series, count int, replaced *format.Revision, mayFollow func(*peers.Peer) bool) {
+		latest := e.Kept[len(e.Kept)-1].List
+		since := earliestSerial(cmp.Or(replaced, inForce[0]), latest, stated)
+		from, anchored := latest.AnchoredFrom()
 		for i, edition := range e.Kept[:count] {
 			mayUse := func(p *peers.Peer) bool { return mayFollow(p) && pl.editions.MayBeOn(p, e, i) }
-			list := EarlierList{List: edition.List, Replaced: replaced, MayUse: mayUse}
+			list := EarlierList{List: edition.List, Replaced: replaced, MayUse: mayUse, Since: since}
+			list.Anchored = func(p *peers.Peer) bool { return anchored && edition.List != latest && since(p) >= from }
 			if i < len(e.Kept)-1 && (replaced == nil || pl.trust.Roster().Counts(replaced)) {
 				list.leftAt = pl.editions.LeftAt(edition)
 			}
@@ -55,7 +65,7 @@ func (pl *Places) EarlierLists() (earlier []EarlierList, outdated func() bool) {
 	}
 	current := pl.editions.Current()
 	add(current, len(current.Kept)-1, nil, func(*peers.Peer) bool { return true })
-	stated, leftOut := pl.statedLists(), map[*format.Revision]bool{}
+	leftOut := map[*format.Revision]bool{}
 	successors := acts[slices.Index(acts, inForce[0]):]
 	acts = successors[1:]
 	turn := pl.visitTurn(len(acts))
@@ -87,6 +97,22 @@ func (pl *Places) EarlierLists() (earlier []EarlierList, outdated func() bool) {
 	}
 	return earlier, func() bool {
 		return len(leftOut) > 0 && (pl.visitTurn(len(acts)) != turn || pl.peers.Any(func(p *peers.Peer) bool { return leftOut[stated(p)] }))
+	}
+}
+
+// EarliestSerial is EarlierList.Since for the list in force, of which there must be one.
+func (pl *Places) EarliestSerial() func(*peers.Peer) uint64 {
+	acts, lists := pl.ServerLists(1)
+	return earliestSerial(acts[0], lists[0], pl.statedLists())
+}
+
+// earliestSerial takes a peer that has not confirmed an act to begin, once it does, with the edition in that.
+func earliestSerial(act *format.Revision, list *serverlist.List, stated func(*peers.Peer) *format.Revision) func(*peers.Peer) uint64 {
+	return func(p *peers.Peer) uint64 {
+		if stated(p) != act {
+			return act.Op.Generation
+		}
+		return max(act.Op.Generation, list.SerialOf(p.Stated.Edition))
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/peering/peers"
 )
 
 // View is all that the layers above the replica may call of the Places.
@@ -11,6 +12,7 @@ type View interface {
 	OwesHomeVisit() bool
 	VisitsHome() bool
 	NoteHomeVisit()
+	EarliestSerial() func(*peers.Peer) uint64
 	EarlierLists() (earlier []EarlierList, outdated func() bool)
 	HasChangedServers() bool
 	Swept() int64
