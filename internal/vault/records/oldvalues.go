@@ -66,7 +66,16 @@ func (s *State) addOldValues(first *Merged, kept map[*Change]uint64) {
 
 // keepsHeld reports whether a dead write of heldHistory is kept.
 func (s *State) keepsHeld(w Write) bool {
-	return w.Key != codec.KeyPurge && !w.Erased() && !w.Of.void && (!s.discarded(w) || s.accepted(w))
+	return w.Key != codec.KeyPurge && !w.Erased() && (!w.Of.void || s.acceptedBeside(w)) && (!s.discarded(w) || s.accepted(w))
+}
+
+// acceptedBeside reports whether a held copy repeats the same write as one that applies. Only the first shows that an edit
+// which replaced it has outdated the second.
+func (s *State) acceptedBeside(w Write) bool {
+	return slices.ContainsFunc(s.records[w.Of.Header().Record].copies, func(c *Change) bool {
+		own, has := c.Find(w.Key)
+		return has && c.Applied() && !c.void && !own.Dead() && s.First(own) == s.First(w)
+	})
 }
 
 // accepted reports whether a held write has an acceptance that applies. That beats a discard, and leads by way of the
