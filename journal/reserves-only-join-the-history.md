@@ -39,7 +39,7 @@ Two values in a million is about what another million may find, so none is prove
 
 ## Wrong guesses
 
-- My mend for a replaced held acceptance hid its value from the history, but a move still took the reserve of that. It caused both failures of the kind `move` in the million.
+- My mend for a replaced held acceptance hid its value from the history, but a move still took the reserve of that. It caused both failures of the kind `move` in the million. The mend for that then dropped a reserve beside a void acceptance, which a later sweep found as `unspared`.
 - I marked a follower's reserve with the flag of made-up writes, which an acceptance skips. Accepting a held restore would then have dropped the reserve and left its new copy behind. No sweep found that; I saw it when I listed the flag's readers. `TestAFollowersReserveOutlivesARestoreThatIsAccepted` failed until it was mended.
 - I expected to need a wait for all saves, or for acceptances. No sample of a value asks for either.
 

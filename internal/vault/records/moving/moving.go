@@ -101,7 +101,7 @@ func onlyDiscarded(r *records.Merged, h records.Heads) map[records.KeyedValue]bo
 		}
 		for w := range c.Writes() {
 			if so, seen := values[w.FieldValue()]; w.IsValue() && !w.Erased() {
-				values[w.FieldValue()] = (so || !seen) && !c.Applied() && (h.Has(records.DiscardKey(w)) || c.Outdated())
+				values[w.FieldValue()] = (so || !seen) && !c.Applied() && (h.Has(records.DiscardKey(w)) || c.Outdated() && !c.Void())
 			}
 		}
 	}
