@@ -13,4 +13,8 @@ State: fixed
 **Tests.** `TestALoginWithOnlyAFurtherAddressGetsNothingOfItsTwin`, `TestATwinsFurtherAddressGetsNothingOnceTheOtherIsRemovedOrRebuilt` and `TestNoRebuildMixesTwinsWhoseAddressesAreInDifferentFields` failed before it.
 `TestARebuildDoesNotSplitTwinsOfOneLogin` holds the other side.
 
-**Not covered.** If one record is given `url` on one device and `url2` on another, it is one login with two addresses. So are twins if each had its history purged before they met, since they then look like twins that were purged together.
+**Not covered.** If one record is given `url` on one device and `url2` on another, it is one login with two addresses.
+
+**Twins that each purged their history before they met** still shared their fields. Each address counted as rebuilt, and two rebuilt addresses as having met.
+But a purge lists what it has seen, so now they have met only if one list names both. `TestTwinsThatEachPurgedTheirHistoryBeforeMeetingStayApart` failed before that: the forum was offered the bank's PIN.
+`TestNoRebuildMixesTwinsThatEachPurgedTheirHistory` adds each way of meeting and rebuilding.

@@ -31,6 +31,9 @@ func (s *State) enter(r *Merged) {
 	if r.shown != nil {
 		return // It came in with its family.
 	}
+	if codec.FamilyOf(r.id) == codec.FamilyOf(NotesRecord) {
+		s.readPurgedItems()
+	}
 	s.noteSurvivors(r)
 	if s.Alone(r) {
 		s.show(r)
@@ -43,6 +46,9 @@ func (s *State) enter(r *Merged) {
 
 func (s *State) show(r *Merged) {
 	r.setShown(r)
+	if _, r.crossedPurge = s.CrossedPurge(r); r.crossedPurge {
+		r.tally.Conflicts++
+	}
 	s.total.add(r.tally, 1)
 	s.claims.add(r)
 	s.bySite.add(r)

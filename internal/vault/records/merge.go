@@ -174,8 +174,9 @@ type State struct {
 	// void is what Void returns.
 	void map[*Change]bool
 	// stubs has the changes that list each stub, and copies all those that repeat another's write.
-	stubs  map[codec.Stub][]*Change
-	copies []*Change
+	stubs       map[codec.Stub][]*Change
+	copies      []*Change
+	purgedItems purgedItems
 	// crossed is what Crossed returns.
 	crossed bool
 	// basesKeepErased is what BasesKeepErased returns.

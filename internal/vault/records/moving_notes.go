@@ -10,7 +10,7 @@ import (
 // A move to a new vault leaves notes in both vaults. They are ordinary writes, to records that have no date and no
 // field, and so are never shown. Any member can write them: they decide what the owner is told, never whom a device trusts.
 const (
-	// NotesRecord has the first five kinds.
+	// NotesRecord has the first six kinds.
 	NotesRecord uint64 = 0x6d6f76696e670000
 	// KeyMovedTo, in the old vault, has the ID of the new one.
 	KeyMovedTo = "m"
@@ -22,6 +22,8 @@ const (
 	TagErased = 'n'
 	// TagLedger, in any vault, is followed by a unique number. It lists keyed digests of the IDs of imported items.
 	TagLedger = 'v'
+	// TagPurgedItem, in any vault, is followed by the keyed digest of an imported item's ID. It has the key; see purged_items.go.
+	TagPurgedItem = 'y'
 	// KeyCredit, in the record whose ID is that of an edit or is a change's NoteRecord, has the ID and name of the device that wrote its values in an old vault.
 	KeyCredit = "w"
 	// KeyAcceptedOf, in the record whose ID is that of an edit or is a change's NoteRecord, has the ID of the device whose

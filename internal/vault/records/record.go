@@ -43,6 +43,7 @@ type Merged struct {
 	visible, trashed, archived bool
 	owns                       bool // it is the Owner of its path, which spares a listing that look-up
 	remnant                    bool // see Remnant
+	crossedPurge               bool // see CrossedPurge
 	hollow                     bool // it is visible only so that the owner sees its reserves, and can purge them
 
 	tally             Tally

@@ -23,7 +23,7 @@ type siteSplit struct {
 
 // findSplits returns those that a record has had, in the order of their fields.
 func (b branches) findSplits(h Heads) (all []siteSplit) {
-	rivalries := b.twinsAddresses()
+	rivalries := b.twinsAddresses(h)
 	for _, key := range slices.Sorted(maps.Keys(b.writes)) {
 		if site.IsField(key[1:]) {
 			for _, w := range slices.Backward(b.writes[key]) {
@@ -49,7 +49,7 @@ func (b branches) findSplits(h Heads) (all []siteSplit) {
 
 // twinsAddresses returns the first address of each twin, as it was before they met, for each two that share no site.
 // They are rivals even if they are in different fields, and so in no conflict.
-func (b branches) twinsAddresses() (pairs []Heads) {
+func (b branches) twinsAddresses(h Heads) (pairs []Heads) {
 	byTwin := map[uint64]Heads{}
 	for _, key := range slices.Sorted(maps.Keys(b.writes)) {
 		for _, w := range b.writes[key] {
@@ -60,7 +60,7 @@ func (b branches) twinsAddresses() (pairs []Heads) {
 	}
 	apart := func(own, others Heads) Heads {
 		return slices.DeleteFunc(slices.Clone(own), func(w Write) bool {
-			return slices.ContainsFunc(others, func(o Write) bool { return b.saw(w, o) || mayHaveMet(w.Of, o.Of) })
+			return slices.ContainsFunc(others, func(o Write) bool { return b.saw(w, o) || h.mayHaveMet(w.Of, o.Of) })
 		})
 	}
 	ids := slices.Sorted(maps.Keys(byTwin))
@@ -77,10 +77,26 @@ func (b branches) twinsAddresses() (pairs []Heads) {
 
 // mayHaveMet reports whether c's author may have seen o, although their parents no longer show it. A move and a purge of the
 // history forget parents, and neither leaves a split that it knew of.
-func mayHaveMet(c, o *Change) bool {
-	rebuilt := func(c *Change) bool { return c.Header().Flags&codec.ChangeMoved != 0 || c.PastErased() }
+func (h Heads) mayHaveMet(c, o *Change) bool {
+	moved := func(c *Change) bool { return c.Header().Flags&codec.ChangeMoved != 0 }
 	_, tied := c.Find(codec.TieCell(o.Header().Record).Key)
-	return rebuilt(o) && (rebuilt(c) || tied)
+	return moved(c) && moved(o) || tied && (moved(o) || o.PastErased()) || h.purgedTogether(c, o)
+}
+
+// purgedTogether reports whether one purge of the history has seen two changes. Two purges, made apart, say nothing of a meeting.
+func (h Heads) purgedTogether(c, o *Change) bool {
+	seenBy := func(c *Change) (edits []uint64) {
+		for _, list := range h.Of(codec.KeyErased) {
+			for m := range list.Mentions() {
+				if m.ID == c.id || c.alias != nil && m.ID == *c.alias {
+					edits = append(edits, list.Of.src.Edit)
+				}
+			}
+		}
+		return edits
+	}
+	others := seenBy(o)
+	return slices.ContainsFunc(seenBy(c), func(edit uint64) bool { return slices.Contains(others, edit) })
 }
 
 // repeats reports whether an earlier split already has each of these addresses on a side of its own.

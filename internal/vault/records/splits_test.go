@@ -1,6 +1,7 @@
 package records_test
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -90,5 +91,50 @@ func TestARebuildDoesNotSplitTwinsOfOneLogin(t *testing.T) {
 				recordstest.Equal(t, page, offered(d, page), "1 two")
 			}
 		}
+	}
+}
+
+func TestTwinsThatEachPurgedTheirHistoryBeforeMeetingStayApart(t *testing.T) {
+	for _, field := range []string{"url", "url2"} {
+		for _, purgers := range []string{"a", "b", "ab"} {
+			a, b := recordstest.NewDevice(t, 1), recordstest.NewDevice(t, 2)
+			a.Save(edit.Put(a.State, a.Now, a.Random, edit.Change{Path: "login", Set: map[string]string{"url": "bank.test", "password": "old", "pin": "1"}}))
+			b.Save(edit.Put(b.State, b.Now, b.Random, edit.Change{Path: "login", Set: map[string]string{field: "forum.test", "password": "older"}}))
+			a.Set("login", "password", "one")
+			b.Set("login", "password", "two")
+			for _, who := range purgers {
+				map[rune]*recordstest.Device{'a': a, 'b': b}[who].PurgeHistory("login")
+			}
+			recordstest.Meet(a, b)
+			b.Compact()
+			for _, d := range []*recordstest.Device{a, b} {
+				recordstest.Equal(t, field+", purged by "+purgers, []string{offered(d, "bank.test"), offered(d, "forum.test")}, []string{"1 one", "two"})
+			}
+		}
+	}
+}
+
+func TestNoRebuildMixesTwinsThatEachPurgedTheirHistory(t *testing.T) {
+	for _, meeting := range slices.Sorted(maps.Keys(meetings)) {
+		t.Run(meeting, func(t *testing.T) {
+			property.Check(t, func(t *rapid.T) {
+				devices := []*recordstest.Device{recordstest.NewDevice(t, 1), recordstest.NewDevice(t, 2)}
+				for who, d := range devices {
+					fields := []string{rapid.SampledFrom([]string{"url", "url2"}).Draw(t, "address"), "password", "password", rapid.SampledFrom([]string{"pin", "totp"}).Draw(t, "more")}
+					for i, field := range rapid.Permutation(fields).Draw(t, "order") {
+						d.Set("login", field, fmt.Sprint(twoSites[who], "/", i))
+					}
+					if d.PurgeHistory("login"); rapid.Bool().Draw(t, "compact") {
+						d.Compact()
+					}
+				}
+				d := meetings[meeting](t, devices[0], devices[1])
+				wantOnlyOwnValues(t, d, meeting)
+				for i, step := range rapid.SliceOfN(rapid.SampledFrom([]string{"trash", "compact", "purge the history", "move", "export", "unpurge"}), 1, 3).Draw(t, "steps") {
+					d = rebuilds[step](t, d, byte(4+i))
+					wantOnlyOwnValues(t, d, step)
+				}
+			})
+		})
 	}
 }

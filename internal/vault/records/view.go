@@ -299,6 +299,10 @@ func (s *State) conflicts(r *Merged, h Heads) (out []Conflict) {
 		}
 		out = append(out, c)
 	}
+	if purge, crossed := s.CrossedPurge(r); crossed {
+		values := []Value{s.Credited(h.Of(codec.KeyState)[0], path, true), purge.Show(path, false)}
+		out = append(out, Conflict{Path: path, Field: codec.Label(codec.KeyState), Values: values})
+	}
 	// These two have one value. Choosing it keeps the record, under a path of its own.
 	alone := func(key string) {
 		// Without a path it lists the state, since choosing a field's value would settle that field's conflict too.

@@ -55,7 +55,7 @@ func values(s *records.State, ids []string) (map[uint64][]records.Write, error) 
 		of    *records.Change
 		index int
 	}
-	p := NewPrefixes[place]("value", ids)
+	p, crossed := NewPrefixes[place]("value", ids), map[place][]*records.Merged{}
 	for r := range s.AllShown() {
 		// A conflict may list a write that is not notable, such as the mark of an edit.
 		conflict := s.InConflict(r)
@@ -66,6 +66,11 @@ func values(s *records.State, ids []string) (map[uint64][]records.Write, error) 
 				}
 			}
 		}
+		if purge, is := s.CrossedPurge(r); is {
+			at := place{purge.Of, purge.Index}
+			p.Offer(purge.Handle(), at)
+			crossed[at] = append(crossed[at], r)
+		}
 		for _, w := range slices.Concat(r.Recalled(r.Heads(nil)), s.SalvagedPast(r), s.HeldPast(r)) {
 			p.Offer(w.Handle(), place{w.Of, w.Index})
 		}
@@ -74,6 +79,10 @@ func values(s *records.State, ids []string) (map[uint64][]records.Write, error) 
 	slices.SortStableFunc(places, func(a, b place) int { return records.NewestFirst(a.of, b.of) })
 	out, seen := map[uint64][]records.Write{}, map[place]bool{}
 	for _, at := range places {
+		for _, r := range crossed[at] { // The write is a note, and belongs to none of these.
+			purge, _ := s.CrossedPurge(r)
+			out[r.ID()], seen[at] = append(out[r.ID()], purge), true
+		}
 		for w := range at.of.Writes() {
 			if id := s.Shown(at.of.Header().Record).ID(); w.Index == at.index && !seen[at] {
 				if w.IsReserve() && slices.ContainsFunc(s.OtherPast(s.Shown(id)), func(old records.Write) bool { return old.Slot() == w.Slot() }) {

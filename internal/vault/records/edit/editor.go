@@ -54,6 +54,9 @@ type Editor struct {
 	Ticks int          // by which its later changes come after its earlier ones
 	past  [][]byte     // the changes that backwards is holding back
 	stubs []codec.Stub // of all that it purges
+	// purged has the records that it purges, and endedNotes the keys of the notes of purges that it ends.
+	purged     map[*records.Merged]bool
+	endedNotes []string
 	// Buffers that each change uses again.
 	scratch, cells, raw []byte
 	Chunks              int
@@ -64,7 +67,7 @@ type Editor struct {
 
 // New returns an Editor that has no salt yet. Draft is the usual way to get one.
 func New(s *records.State, now int64) *Editor {
-	return &Editor{State: s, Now: codec.ClampTime(now), families: map[codec.Family]bool{}, Paths: map[string]int{}}
+	return &Editor{State: s, Now: codec.ClampTime(now), families: map[codec.Family]bool{}, Paths: map[string]int{}, purged: map[*records.Merged]bool{}}
 }
 
 // Draft runs build and returns what it wrote.
@@ -79,6 +82,7 @@ func Draft(s *records.State, now int64, random io.Reader, build func(*Editor) er
 		return records.Draft{}, err
 	}
 	e.emitStubs()
+	e.emitItemNotes()
 	if e.Chunks > 0 && e.Chunks+int(s.Tally().Chunks) > records.MaxChunks {
 		return records.Draft{}, fmt.Errorf("%w attachment: a vault holds at most %d chunks of up to %d KiB", records.ErrInvalid, records.MaxChunks, format.ChunkSize>>10)
 	}
@@ -253,6 +257,9 @@ func (e *Editor) Change(r *records.Merged, writes []Staged, base []codec.ChangeI
 	}
 	if active && index(codec.KeyPath) < 0 {
 		writes[i].Value = writes[i].Value[:1] + r.Path()
+	}
+	if active && e.Flags == 0 { // It settles the state, as it does beside a delete.
+		e.WantItems(h.ItemsWithIDs()...)
 	}
 	if i >= 0 && !active {
 		e.settleReserves(r, h)

@@ -144,6 +144,7 @@ func (e *Editor) purgeWhole(r *records.Merged) error {
 	if err := e.State.AwaitErasures(r); err != nil {
 		return err
 	}
+	e.purged[r] = true
 	e.leaveStubs(slices.DeleteFunc(ToPurge(r), SpillFrom(e.State, r).Spills))
 	if len(e.State.Lacks()) == 0 {
 		e.purge(r)

@@ -210,7 +210,7 @@ func MoveIn(s *records.State, now int64, random io.Reader, from Former) (records
 	}
 	notes := []codec.Cell{{Key: takenPrefix(from.Vault)}, erasedNote(from)} // CameFrom needs the first, even if nothing was taken.
 	for _, w := range from.Notes() {
-		if w.Key[0] == records.TagTaken || w.Key[0] == records.TagLedger { // for a device that is two moves behind, and for a later import
+		if w.Key[0] == records.TagTaken || w.Key[0] == records.TagLedger || w.Key[0] == records.TagPurgedItem && !w.Unset() { // for a device that is two moves behind, and for a later import
 			notes = append(notes, w.Cell)
 		}
 	}

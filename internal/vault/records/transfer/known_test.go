@@ -17,16 +17,6 @@ func wrongIf(wrong bool, format string, args ...any) error {
 	return nil
 }
 
-func TestKnownAFirstImportThatCrossesAPurgeIsNotSilent(t *testing.T) {
-	a, b := recordstest.NewDevice(t, 1), recordstest.NewDevice(t, 2)
-	a.Load(item(10, "one"))
-	a.Purge("bank")
-	wantOutcome(b, transfer.Added, item(10, "one"))
-	recordstest.Meet(a, b)
-	silent := len(a.List(false)) > 0 && len(a.Conflicts())+len(a.Held()) == 0
-	knownbug.Shows(t, "an-import-made-apart-revives-a-deleted-login", wrongIf(silent, "the record is back, with no conflict"))
-}
-
 func TestKnownAPurgeThatCrossesAnImportLeavesNoID(t *testing.T) {
 	for _, trashed := range []bool{false, true} {
 		a, b := recordstest.NewDevice(t, 1), recordstest.NewDevice(t, 2)

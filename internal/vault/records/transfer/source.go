@@ -42,8 +42,12 @@ func (m mark) cell() codec.Cell {
 		kind = codec.SourceSeen
 	}
 	b := binary.BigEndian.AppendUint32([]byte{kind}, m.collection)
-	b = codec.AppendList(codec.AppendList(binary.BigEndian.AppendUint64(b, uint64(m.date)), m.product, 1), m.id, 1)
-	return codec.Cell{Key: codec.KeySource, Value: string(b)}
+	return codec.Cell{Key: codec.KeySource, Value: string(binary.BigEndian.AppendUint64(b, uint64(m.date))) + m.item()}
+}
+
+// item is the part of a mark that names its item.
+func (m mark) item() string {
+	return string(codec.AppendList(codec.AppendList(nil, m.product, 1), m.id, 1))
 }
 
 func parseMark(value string) (m mark, ok bool) {

@@ -212,6 +212,9 @@ func (im *importer) emit(st *step, collection uint32, random io.Reader) (err err
 	if marks {
 		origin, err = m.cell(), im.ledger.add(st.Source, random)
 	}
+	if marks && im.byID[itemID{m.product, m.id}] == nil {
+		im.WantItems(m.item())
+	}
 	switch first := cmp.Or(st.copyOf, st); {
 	case err != nil:
 	case st.adds() && len(st.History) == 0:

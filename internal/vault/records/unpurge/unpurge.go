@@ -241,6 +241,7 @@ func revive(e *edit.Editor, r revival, lacks func(records.Write) bool) {
 	// dead and live have the new changes whose writes are yet to be replaced, and those that are to stay.
 	dead, live, step := map[string][]codec.ChangeID{}, map[string][]codec.ChangeID{}, 0
 	h, history := r.Heads(nil), r.History()
+	e.WantItems(h.ItemsWithIDs()...)
 	var last *records.Change
 	others := map[string][]codec.ChangeID{} // those that must not stay, such as another site's values
 	e.Backwards(func() {
