@@ -120,10 +120,16 @@ func TestNoSecretStaysOnAPageWhoseProcessIsSuspended(t *testing.T) {
 				s.sees("the bank's password")
 				s.generatePassword()
 
+				s.holds(`import("./controls.js").then(c => (window.controls = c, window.asked = c.dialog(""), true))`)
 				resume := suspended(t, signals[process])
 				s.sees("does not answer")
 				s.seesNo("the bank's password")
+				// Long work, such as an import on a phone, ends just before the silence does.
+				s.holds(`(asked.close(), controls.tell("Its answer"), true)`)
 				resume()
+				s.seesNo("does not answer")
+				must(t, s.Is(`[...document.querySelectorAll("dialog:modal")].map(e => e.querySelector("h2")?.textContent).join()`, "Edit bank,Its answer"))
+				s.click("Close")
 				s.holds(element("label", "Password") + `.control.value !== ""`)
 				s.click("Cancel")
 

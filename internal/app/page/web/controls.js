@@ -155,7 +155,7 @@ export const stakes = {
   running: "What you had last asked for may or may not have been done. Check it.",
 };
 
-/** @type {Set<{stake: () => Stake, close: () => void}>} */
+/** @type {Set<{node: HTMLDialogElement, stake: () => Stake, close: () => void}>} */
 const dialogs = new Set();
 
 const stake = () => [...dialogs].map((box) => box.stake()).find(Boolean) ?? "";
@@ -165,6 +165,16 @@ export function closeDialogs() {
   const cost = stake();
   for (const box of dialogs) box.close();
   return cost;
+}
+
+/** Puts back on the page the dialogs that are open now, which need not be those that were when it was cleared. */
+export function showDialogsAgain() {
+  for (const { node } of dialogs) {
+    document.body.append(node);
+    node.open = false; // Leaving the page has ended its being modal.
+    node.showModal();
+  }
+  placeToasts();
 }
 
 // A browser lets a dialog refuse only one Escape, and the focus may have left it, so the key is stopped here.

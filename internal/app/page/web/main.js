@@ -2,7 +2,7 @@
 
 import { call, cancelCalls, hasCode } from "./api.js";
 import { forgetSteps } from "./back.js";
-import { clearToasts, closeDialogs, explain, isTouched, toast, toasts } from "./controls.js";
+import { clearToasts, closeDialogs, explain, isTouched, showDialogsAgain, toast, toasts } from "./controls.js";
 import { fill } from "./dom.js";
 import { endedScreen, lockedScreen, lockingScreen, silentScreen, startingScreen, stoppedScreen } from "./screens.js";
 import { openSession } from "./session.js";
@@ -20,8 +20,7 @@ let latest = { phase: "starting", serial: 0 };
 /** @type {Screen & {name: string}} */
 let shown = { name: "", node: document.body };
 let locking = false;
-/** What the page showed when Keystead fell silent. @type {Element[]} */
-let putAway = [];
+let silent = false;
 
 /** Replaces the whole page, so that nothing of the last screen stays but word of a loss. @param {string} name @param {() => Screen} make */
 function show(name, make) {
@@ -32,7 +31,7 @@ function show(name, make) {
   const cost = closeDialogs();
   if (cost) toast(cost, "alarm").classList.add("lasting");
   clearToasts();
-  [shown, putAway] = [{ name, ...make() }, []];
+  [shown, silent] = [{ name, ...make() }, false];
   fill(document.body, shown.node, toasts);
   if (name !== "open" || !isTouched()) shown.node.querySelector("input")?.focus();
   return true;
@@ -71,18 +70,16 @@ function setUp(why) {
 
 /** With no answer, what is shown may be out of date, or the vault locked. What was typed is kept out of sight. */
 function fallSilent() {
-  if (putAway.length || !["open", "locked"].includes(shown.name)) return;
-  putAway = [...document.body.children];
+  if (silent || !["open", "locked"].includes(shown.name)) return;
+  silent = true;
   fill(document.body, silentScreen());
 }
 
 function bringBack() {
-  if (putAway.length) fill(document.body, putAway);
-  for (const node of putAway.splice(0)) {
-    if (!(node instanceof HTMLDialogElement)) continue;
-    node.open = false; // Leaving the page has ended its being modal.
-    node.showModal();
-  }
+  if (!silent) return;
+  silent = false;
+  fill(document.body, shown.node);
+  showDialogsAgain();
 }
 
 /** Listens until the server has gone. A browser may cut one connection by itself, as when the network changes. */
