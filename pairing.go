@@ -63,6 +63,9 @@ type Newcomer struct {
 	Brought *HandOver `json:"brought,omitempty"`
 	// Browser is nil unless it lives in one.
 	Browser *InBrowser `json:"browser,omitempty"`
+	// SameApp lists the paired browsers with the same origin. One may be this very phone, before its storage was cleared.
+	// Offer to remove that, since erasing waits for it.
+	SameApp []DeviceName `json:"same_app,omitempty"`
 	// Incomplete says, when Wait returns, that it still lacks part of the vault, such as attachments that it has no room for.
 	Incomplete bool `json:"incomplete,omitempty"`
 }
@@ -79,6 +82,9 @@ func publicNewcomer(n pair.Newcomer) Newcomer {
 	out := Newcomer{Name: n.Name, Check: n.Check, Returning: n.Returning, Removed: n.Removed, Brought: publicHandOver(n.Brought), Incomplete: n.Incomplete}
 	if out.Browser = publicBrowser(n.Browser); n.Was != nil {
 		out.Was = deviceNames(n.Was)
+	}
+	if n.SameApp != nil {
+		out.SameApp = deviceNames(n.SameApp)
 	}
 	return out
 }

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"keystead.example/keystead"
 )
@@ -55,6 +56,11 @@ func TestABrowsersWordCountsOnlyWhileItsStorageIsPersistent(t *testing.T) {
 				w.deviceNamed(laptop, "phone").Persistent != kept || s.NeedsBackup {
 				t.Fatalf("with persistence %v: %v, %v, %+v", kept, err, record.Sync, s)
 			}
+		}
+		// Its edits stay local-only, which must not keep the two talking.
+		heard := *w.deviceNamed(laptop, "phone").LastHeard
+		if time.Sleep(5 * time.Minute); w.deviceNamed(laptop, "phone").LastHeard.Sub(heard) > time.Minute {
+			t.Errorf("they still spoke after %v", w.deviceNamed(laptop, "phone").LastHeard.Sub(heard))
 		}
 		nas := w.pair(laptop, w.blank(), "nas")
 		w.ok(laptop.Sync(w.context(laptop)))

@@ -167,8 +167,8 @@ func (s *story) join(name string, giveCode func(code string)) {
 	s.click("Join")
 	must(invitation.Wait(bounded(s.T), func(n keystead.Newcomer) bool {
 		s.sees(n.Check)
-		if n.Browser == nil || n.Browser.Host != "laptop" || n.Browser.Origin+"/" != s.address {
-			s.Errorf("the laptop is told of %+v", n.Browser)
+		if n.Browser == nil || n.Browser.Host != "laptop" || n.Browser.Origin+"/" != s.address || (n.SameApp == nil) != (name == "phone") {
+			s.Errorf("the laptop is told of %+v beside %v", n.Browser, n.SameApp)
 		}
 		return true
 	}))

@@ -72,6 +72,11 @@ func (h *household) device(name string, now func() time.Time) (keystead.Options,
 }
 
 func (h *household) pair(sponsor *keystead.Vault, name string, now func() time.Time) *keystead.Vault {
+	options, setup := h.device(name, now)
+	return h.pairWith(sponsor, options, setup)
+}
+
+func (h *household) pairWith(sponsor *keystead.Vault, options keystead.Options, setup keystead.Setup) *keystead.Vault {
 	invitation, err := sponsor.Invite()
 	h.ok(err)
 	done := make(chan error, 1)
@@ -79,7 +84,6 @@ func (h *household) pair(sponsor *keystead.Vault, name string, now func() time.T
 		_, err := invitation.Wait(h.ctx, func(keystead.Newcomer) bool { return true })
 		done <- err
 	}()
-	options, setup := h.device(name, now)
 	v, err := keystead.Join(h.ctx, options, setup, invitation.Code, nil)
 	h.ok(err)
 	h.Cleanup(func() { _ = v.Close() })

@@ -135,6 +135,9 @@ func (a *app) inviteCmd() *cobra.Command {
 		} else {
 			console.Say("paired %q, which now holds the whole vault", newcomer.Name)
 		}
+		for _, d := range newcomer.SameApp {
+			console.Say("If it takes the place of %q, whose browser has cleared its storage, run `keystead devices remove %s`.", d.Name, prose.ShortID(d.ID))
+		}
 		if a.sayBrought("it", newcomer.Brought); yes || newcomer.Brought == nil {
 			return nil
 		}

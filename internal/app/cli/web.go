@@ -72,11 +72,9 @@ func (a *app) webCmd() *cobra.Command {
 		console.Say("serving the web app, version %s", site.Version)
 		if console.Say(webCaution); secure == nil {
 			console.Say("Another machine needs https: give --acme or --cert-file, or put a reverse proxy in front.")
-		} else {
-			listener = tls.NewListener(listener, secure)
 		}
 		go obtain(a.ctx)
-		return site.Serve(a.ctx, listener)
+		return site.Serve(a.ctx, listener, secure)
 	})
 	cmd.Long = "Serve the web app, which makes a phone's browser a paired device, until stopped.\nIt serves only files, and needs no passphrase."
 	cmd.Flags().StringVar(&address, "listen", "", "the `address` to listen on (default: "+defaultWebAddress+", or :443 with a certificate)")

@@ -125,7 +125,16 @@ interface Overview {
 
 type Roll = { members: List<Named>; removed: List<Named>; out: List<Named> };
 type InBrowser = { origin: string; host?: string; caution?: string };
-type Newcomer = { name: string; check: string; returning?: boolean; removed?: string[]; was?: Named[]; incomplete?: boolean; browser?: InBrowser };
+type Newcomer = {
+  name: string;
+  check: string;
+  returning?: boolean;
+  removed?: string[];
+  was?: Named[];
+  incomplete?: boolean;
+  browser?: InBrowser;
+  same_app?: Named[];
+};
 type BackupOrigin = { Signed: boolean; Device: string; DeviceID: string; Line: List<string>; Time: string; Doubts: List<Doubt> };
 type RemovalPlan = Named & { stays: List<Named>; hosted?: Named[]; hosts_this?: boolean; roll?: Roll; refusal?: string };
 type NewDevice = { name: string; passphrase: string };

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"log"
@@ -85,14 +86,17 @@ func takesBrotli(r *http.Request) bool {
 	return false
 }
 
-// Serve serves until ctx ends, and closes the listener.
-func (s *Site) Serve(ctx context.Context, listener net.Listener) error {
+// Serve serves until ctx ends, and closes the listener. secure is nil for plain HTTP.
+func (s *Site) Serve(ctx context.Context, listener net.Listener, secure *tls.Config) error {
+	if listener = netutil.LimitListener(listener, maxConnections); secure != nil {
+		listener = tls.NewListener(listener, secure)
+	}
 	server := &http.Server{
 		Handler: s, ReadTimeout: stallLimit, WriteTimeout: downloadLimit, IdleTimeout: stallLimit, MaxHeaderBytes: 16 << 10,
 		ErrorLog: log.New(io.Discard, "", 0), // Anyone can fail a handshake.
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.Serve(netutil.LimitListener(listener, maxConnections)); ctx.Err() == nil {
+	if err := server.Serve(listener); ctx.Err() == nil {
 		return err
 	}
 	return nil

@@ -19,7 +19,7 @@ import (
 	"github.com/andybalholm/brotli"
 
 	"keystead.example/keystead/internal/app/page"
-	"keystead.example/keystead/internal/app/webdevice"
+	"keystead.example/keystead/internal/app/webdevice/scripts"
 	"keystead.example/keystead/internal/release"
 )
 
@@ -60,7 +60,7 @@ func New(built fs.FS, host string) (*Site, error) {
 		return nil, ErrNotBuilt
 	}
 	s := &Site{files: map[string]file{}}
-	for _, layer := range []embed.FS{page.Files, webdevice.Files, own} {
+	for _, layer := range []embed.FS{page.Files, scripts.Files, own} {
 		entries, _ := layer.ReadDir("web") // Embedded files cannot fail.
 		for _, entry := range entries {
 			data, _ := layer.ReadFile("web/" + entry.Name())

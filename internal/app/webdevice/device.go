@@ -1,8 +1,8 @@
 // Package webdevice is a device that lives in a browser's worker. It does there what the daemon does on a computer: it keeps
 // the vault open and connected, locks it, and answers the page's calls.
 //
-// It knows nothing of how its code came, so a web app and an extension can share it. web/worker.js starts it, and web/port.js
-// calls it. Only worker_js.go needs a browser.
+// It knows nothing of how its code came, so a web app and an extension can share it. In scripts/web, worker.js starts it and
+// port.js calls it. Only worker_js.go needs a browser.
 package webdevice
 
 import (

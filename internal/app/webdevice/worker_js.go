@@ -11,7 +11,7 @@ import (
 
 var uint8Array = js.Global().Get("Uint8Array")
 
-// Main runs the device for web/worker.js, and never returns.
+// Main runs the device for worker.js, and never returns.
 func Main() {
 	script := js.Global().Get("keystead")
 	settings := script.Get("settings")

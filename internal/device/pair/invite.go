@@ -34,7 +34,7 @@ type Newcomer struct {
 	Name, Check           string
 	Returning, Incomplete bool
 	Removed               []string
-	Was                   []naming.Device
+	Was, SameApp          []naming.Device
 	Brought               *wording.HandOver
 	Browser               *wording.Browser
 }
@@ -206,6 +206,12 @@ func (i *Invitation) Wait(ctx context.Context, confirm func(Newcomer) bool) (New
 			return err
 		}
 		n.Browser = wording.OfBrowser(c, device)
+		for _, m := range c.Replica.Roster().Members {
+			sameApp := m.Browser != nil && device.Browser != nil && m.Browser.Origin == device.Browser.Origin
+			if sameApp && m.Paired() && m.ID != c.Replica.ID() && !slices.Contains(was, m.ID) {
+				n.SameApp = append(n.SameApp, naming.Of(m))
+			}
+		}
 		for _, id := range was {
 			if m := c.Replica.Roster().Get(id); m.Paired() && !m.Paper && id != c.Replica.ID() {
 				n.Was = append(n.Was, naming.Of(m))

@@ -3,6 +3,7 @@
 import { call, hasCode } from "./api.js";
 import { askPassphrase, button, dialog, form, stakes, toast } from "./controls.js";
 import { drawing, h, hint, named, note, p, row } from "./dom.js";
+import { remove } from "./membership.js";
 import { copyTyped } from "./secret.js";
 import { nameTaken } from "./words.js";
 
@@ -62,6 +63,18 @@ export function pair() {
     );
   }
 
+  /** @param {Named} d */
+  function mayBeGone(d) {
+    const removeIt = () => {
+      box.close();
+      return remove(d);
+    };
+    return [
+      p("If it takes the place of ", named(d.name), ", whose browser has cleared its storage, remove that."),
+      row(button(["Remove ", named(d.name)], removeIt)),
+    ];
+  }
+
   const passphrase = askPassphrase();
   async function run() {
     const given = { passphrase: passphrase.control.value, signal: box.signal, onStep };
@@ -75,7 +88,11 @@ export function pair() {
         throw hasCode(error, "name-taken") ? new Error(nameTaken) : error;
       });
     const outcome = n.incomplete ? ", but still lacks part of the vault. Keep this device online." : ", and holds the whole vault.";
-    box.show(note(n.incomplete ? "warning" : "good", p(named(n.name), " is paired", outcome)), row(button("Done", box.close, "primary")));
+    box.show(
+      note(n.incomplete ? "warning" : "good", p(named(n.name), " is paired", outcome)),
+      n.same_app?.map(mayBeGone),
+      row(button("Done", box.close, "primary")),
+    );
   }
   const start = form({ body: [p("The new device gets the whole vault."), passphrase.node], submit: "Show a code", run, others: cancel() });
   box.show(start);
