@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"keystead.example/keystead/internal/host/direct/reflector"
 	"keystead.example/keystead/internal/host/udpport"
 	"keystead.example/keystead/internal/proto/datagram"
@@ -26,6 +28,8 @@ type datagrams struct {
 	leased atomic.Bool   // there has been a lease
 
 	behindUntil atomic.Int64 // a time.Duration
+	// fullRefusals are those of bare check-ins that a full disk sends. So few are no crowd.
+	fullRefusals *rate.Limiter
 
 	// The reader's own.
 	reflector *reflector.Reflector // nil on a mailbox
@@ -52,6 +56,7 @@ func (s *Server) ServeDatagrams(port udpport.Port, dir string) {
 	d := &datagrams{
 		server: s, port: port, files: ticketFiles{dir: dir, log: s.log}, closed: make(chan struct{}), sooner: make(chan struct{}, 1),
 		work: work{channels: map[wire.Name]int{}, sites: map[Source]int{}}, taps: map[booth.Member]*tap{},
+		fullRefusals: rate.NewLimiter(rate.Every(loneWithin/loneDials), loneDials),
 	}
 	config := booth.Config{
 		Random: bufio.NewReader(rand.Reader), Send: d.send, Admits: d.admits, Quota: s.welcome().Quota,

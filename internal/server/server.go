@@ -88,7 +88,7 @@ func New(config Config) (*Server, error) {
 		month:    config.Month,
 		edition:  config.Edition,
 		indebted: make(chan struct{}, 1),
-		checkIns: newTurns(maxCheckIns),
+		checkIns: newTurns(turnsWithEdits),
 		fetches:  newTurns(maxFetches),
 	}
 	s.rules.Store(config.Access.rules())

@@ -29,8 +29,7 @@ func (t *triage) noteDatagram() { t.others = min(t.others+1, 4*admitEvery) }
 
 // wait returns how long a request's sender is to wait, or 0.
 func (t *triage) wait(request wire.Message, behind bool) time.Duration {
-	checkIn, ok := request.(*wire.CheckIn)
-	if !ok || len(checkIn.Upload) > 0 {
+	if !isBare(request) {
 		return 0
 	}
 	const ownDatagrams = 2 // of such a check-in, with its receipts

@@ -32,9 +32,9 @@ func TestGreedyCheckInsLeaveRoomForNeighboursAndStrangers(t *testing.T) {
 	for _, vaults := range []int{100, 5000} {
 		w := work{channels: map[wire.Name]int{}, sites: map[Source]int{}}
 		for i := range 5000 {
-			w.begin(greedy, wire.Name{byte(i % vaults), byte(i % vaults >> 8)}, true, 0)
+			w.begin(greedy, wire.Name{byte(i % vaults), byte(i % vaults >> 8)}, true, maxCheckIns, 0)
 		}
-		if w.begin(other, wire.Name{2: 1}, true, 0) != 0 || vaults == 100 && w.begin(greedy, wire.Name{2: 2}, true, 0) != 0 {
+		if w.begin(other, wire.Name{2: 1}, true, maxCheckIns, 0) != 0 || vaults == 100 && w.begin(greedy, wire.Name{2: 2}, true, maxCheckIns, 0) != 0 {
 			t.Errorf("beside %d vaults, a check-in was put off", vaults)
 		}
 	}

@@ -36,9 +36,22 @@ func (v *visitor) Notify(m wire.Message) {
 }
 
 func (v *visitor) answer(m wire.Message) {
-	if m != nil {
-		v.d.answer(&v.request, m)
+	refusal, _ := m.(*wire.Refusal)
+	switch d := v.d; {
+	case m == nil:
+	case refusal != nil && refusal.Limit == wire.LimitDisk && isBare(v.request.Message) && !d.fullRefusals.Allow():
+		// A device dials to believe a refusal. A full disk would so bring a crowd's dials, for check-ins that nobody waits for.
+		d.server.metrics.dropped.busy.Inc()
+		d.locked(func() { d.booth.Busy(&v.request, maxBusy) })
+	default:
+		d.answer(&v.request, m)
 	}
+}
+
+// isBare reports whether a request is a check-in that brings no edit.
+func isBare(request wire.Message) bool {
+	checkIn, ok := request.(*wire.CheckIn)
+	return ok && len(checkIn.Upload) == 0
 }
 
 // visit does for a request what conn.handle does for a frame.
@@ -81,7 +94,7 @@ func (d *datagrams) beginWork(v *visitor, writes bool, now time.Duration) bool {
 	defer d.mu.Unlock()
 	wait := d.triage.wait(v.request.Message, d.port.Behind())
 	if wait == 0 {
-		wait = d.work.begin(v.Source().Site(), v.request.Channel, writes, now)
+		wait = d.work.begin(v.Source().Site(), v.request.Channel, writes, d.turnsFor(v.request.Message), now)
 	}
 	if wait == 0 {
 		return true
@@ -90,6 +103,18 @@ func (d *datagrams) beginWork(v *visitor, writes bool, now time.Duration) bool {
 		d.booth.Busy(&v.request, wait)
 	}
 	return false
+}
+
+// turnsFor returns how many check-ins may be under way, for another to begin. A mailbox that keeps up with its
+// port has its turns full only because its disk is slow, and one fsync does for any number.
+func (d *datagrams) turnsFor(request wire.Message) int {
+	switch {
+	case !isBare(request):
+		return turnsWithEdits
+	case d.behindWithin(strainedFor):
+		return maxCheckIns
+	}
+	return turnsAtDisk
 }
 
 // work counts the requests by datagram that wait for the Handler or are in it. Unlike
@@ -103,7 +128,7 @@ type work struct {
 }
 
 // begin counts a request and returns 0, or else returns how long its sender should wait.
-func (w *work) begin(site Source, channel wire.Name, writes bool, now time.Duration) time.Duration {
+func (w *work) begin(site Source, channel wire.Name, writes bool, turns int, now time.Duration) time.Duration {
 	turn := min(max(w.writeTakes, minBusy), maxBusy)
 	// A site leaves room for others, and its vaults that are being served leave room for their neighbours.
 	siteLimit := maxCheckIns - maxCheckIns/4
@@ -117,9 +142,11 @@ func (w *work) begin(site Source, channel wire.Name, writes bool, now time.Durat
 		return turn // and books none, or it would put off everybody else
 	case !writes:
 		w.reads++
-	case w.writes >= maxCheckIns:
+	case w.writes >= turnsWithEdits:
+		return turn // An edit does not queue behind the turns that bare check-ins have booked.
+	case w.writes >= turns:
 		// Each refusal books the next free turn, so that a crowd comes back at the pace of the disk.
-		w.booked = min(max(w.booked, now+turn)+turn/maxCheckIns, now+maxBusy)
+		w.booked = min(max(w.booked, now+turn)+turn/time.Duration(turns), now+maxBusy)
 		return w.booked - now
 	default:
 		w.writes++

@@ -16,16 +16,16 @@ func TestRefusedCheckInsAreBookedAtThePaceOfTheDisk(t *testing.T) {
 		if i < maxCheckIns {
 			want = 0
 		}
-		if got := w.begin(Source{}, wire.Name{1, byte(i)}, true, 0); got != want {
+		if got := w.begin(Source{}, wire.Name{1, byte(i)}, true, maxCheckIns, 0); got != want {
 			t.Fatalf("check-in %d waits %v, not %v", i, got, want)
 		}
 	}
 	for i := range workPerChannel + 1 {
-		if got := w.begin(Source{}, wire.Name{2}, false, 0); (got == 0) != (i < workPerChannel) {
+		if got := w.begin(Source{}, wire.Name{2}, false, maxCheckIns, 0); (got == 0) != (i < workPerChannel) {
 			t.Fatalf("one channel's read %d waits %v", i, got)
 		}
 	}
-	if w.end(Source{}, wire.Name{1}, true, time.Second); w.begin(Source{}, wire.Name{3}, true, 0) != 0 {
+	if w.end(Source{}, wire.Name{1}, true, time.Second); w.begin(Source{}, wire.Name{3}, true, maxCheckIns, 0) != 0 {
 		t.Error("a free turn is not given out")
 	}
 }

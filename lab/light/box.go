@@ -95,6 +95,9 @@ func (d *device) readBox(p *path) {
 	if p.standby {
 		read.Backlog = min(read.Backlog, spareBacklog)
 	}
+	if p.leased && !p.answered && (d.crowdUntil > d.clock.Now || d.cut && d.clock.Within(d.roundAt, tuning.LiveFor)) {
+		read.Backlog = max(read.Backlog, tuning.CrowdBacklog)
+	}
 	if !p.answered {
 		p.looked = d.held.total()
 	}

@@ -17,6 +17,8 @@ import (
 // dialler stands in for the scheduler's. The choice of ranks and the ramp are the product's own.
 type dialler struct {
 	ramp                               ramp.Ramp
+	hunt                               ramp.Hunt
+	cut, returning                     bool // the visit began as an outage ended; one has, and standby has yet to begin
 	trustUntil, crowdUntil, searchEnds time.Duration
 	retrusted                          [wire.Direct]time.Duration // when an outage last ended, by role
 	relaysLost                         time.Duration
@@ -61,7 +63,7 @@ func (d *device) endCut() {
 			d.openIdeal(p)
 		}
 	}
-	d.standingBy = true
+	d.standingBy, d.cut = true, true
 	d.beginMuster()
 }
 
@@ -105,6 +107,7 @@ func (d *device) noteReturn(role wire.Role, total bool) {
 	}
 	if total {
 		d.ramp, d.crowdUntil = ramp.Begin(d.clock.Now, d.vault.secret[1]), d.clock.Now+tuning.CrowdFor
+		d.hunt, d.returning = ramp.BeginHunt(d.clock.Now), len(d.peers) > 1
 	}
 	d.trustUntil, d.standingBy = d.clock.Now+tuning.RoundLimit, false
 }
@@ -162,7 +165,7 @@ func (d *device) startStandby() {
 }
 
 func (d *device) conditions() routes.Conditions {
-	c := routes.Conditions{Health: make([]routes.Health, len(d.paths)), Follow: d.search, Standby: d.standingBy}
+	c := routes.Conditions{Health: make([]routes.Health, len(d.paths)), Follow: d.search, Standby: d.standingBy || d.returning}
 	c.Slow = d.patience() > tuning.LiveFor || d.slow() && d.strained() || d.crowdUntil != 0 && !d.due(d.crowdUntil)
 	for i := range d.paths {
 		p := &d.paths[i]
@@ -198,8 +201,13 @@ func (d *device) choosePaths() {
 	}
 	d.endTrust()
 	d.startStandby()
+	d.reviewHunt()
 	conditions := d.conditions()
 	choices, reach := conditions.ChooseCurrent(nil, d.vault.relays, d.vault.mailboxes)
+	choices = slices.DeleteFunc(choices, func(c routes.Choice) bool {
+		p := &d.paths[c.Route]
+		return c.Standby && !d.standingBy && (p.Role != wire.Mailbox || (!p.open || !p.leased) && !d.hunt.Opens(c.Rank))
+	})
 	if reach != d.reach && (d.muster == nil || d.ramp.Over()) {
 		d.stateReach(reach)
 	}
@@ -217,7 +225,7 @@ func (d *device) inTurn(choices []routes.Choice) []routes.Choice {
 	turns := make([]ramp.Path, len(choices))
 	for i, c := range choices {
 		p := &d.paths[c.Route]
-		turns[i] = ramp.Path{Relay: p.Role == wire.Relay, Waits: waits(c), Working: p.released && !p.failing && (!p.welcomed || p.Role == wire.Mailbox && !p.answered)}
+		turns[i] = ramp.Path{Relay: p.Role == wire.Relay, Cheap: p.Role == wire.Mailbox && p.leased, Waits: waits(c), Working: p.released && !p.failing && (!p.welcomed || p.Role == wire.Mailbox && !p.answered)}
 	}
 	d.ramp.Open(turns, ramp.Facts{
 		Now: d.clock.Now, Patience: d.patience(), Slow: d.slow(), Crowded: d.crowded(), Mustering: d.muster != nil,
@@ -230,7 +238,26 @@ func (d *device) inTurn(choices []routes.Choice) []routes.Choice {
 	for i, c := range choices {
 		d.paths[c.Route].released = d.paths[c.Route].released || waits(c) && !turns[i].Waits
 	}
-	return slices.DeleteFunc(choices, waits)
+	return slices.DeleteFunc(choices, func(c routes.Choice) bool {
+		return waits(c) && (d.paths[c.Route].Role != wire.Mailbox || !d.hunt.Opens(c.Rank))
+	})
+}
+
+func (d *device) reviewHunt() {
+	if !d.due(d.hunt.Deadline()) {
+		return
+	}
+	q := ramp.Quarry{
+		Now: d.clock.Now, Patience: d.patience(), Ranks: len(d.vault.mailboxes), Missing: d.anyPeer(func(p *peer) bool { return !isHere(p) }),
+		Behind: d.anyPeer(func(p *peer) bool { return !isHere(p) && d.held.lacks(p.held) > 0 }),
+	}
+	for _, i := range d.vault.mailboxes {
+		if d.paths[i].answered {
+			q.Answers++
+		}
+	}
+	d.hunt.Step(q)
+	d.due(d.hunt.Deadline())
 }
 
 func (d *device) want(choices []routes.Choice) {

@@ -13,6 +13,6 @@ func init() {
 		{"first-wake-passes-black-holes", "sync/schedule/tuning/tuning.go", "HedgeAfter = time.Second", "HedgeAfter = time.Minute"},
 		{"quick-answer-spares-no-liar", "sync/schedule/deposit.go", "l.Box.Witness = true", "l.Box.Witness = false"},
 		{"vault-moves-before-the-cap", "sync/schedule/dial.go", " || l.NearCap", ""},
-		{"outage-brings-no-outer-visits", "sync/reach/reach.go", "f.Hurry || f.Online && !f.Crowded", "true"},
+		{"outage-brings-no-outer-visits", "sync/reach/reach.go", "f.Hurry || f.Online && (!f.Crowded || f.Working == 0)", "true"},
 	}...)
 }

@@ -22,6 +22,8 @@ const (
 	// A rest ends between shortestRest and longestRest after the outage, depending on the vault. The relays may begin to
 	// lie at any moment, so it must leave the mailboxes time to keep the promise of 30 seconds.
 	shortestRest, longestRest = 12 * time.Second, 22 * time.Second
+	// A cheap path waits only for cheapAfter, by when most peers have met.
+	cheapAfter = 5 * time.Second
 )
 
 // Ramp is one device's return. All times are on a clock that never goes back, and is above zero. The zero Ramp is over.
@@ -36,6 +38,8 @@ type Ramp struct {
 // Path is one that the device wants.
 type Path struct {
 	Relay bool
+	// Cheap says that it will open by datagram. That costs its server no handshake, so it takes no rest.
+	Cheap bool
 	// Waits says that it is closed, and that its turn has not come.
 	Waits bool
 	// Working says that it has had its turn, and has neither answered nor failed.
@@ -82,7 +86,7 @@ func (r *Ramp) Open(paths []Path, f Facts) {
 	all := r.rested && !rests
 	relays := r.doubtsFirstRelay(f)
 	for i, p := range paths {
-		if p.Waits && (all || relays && p.Relay) {
+		if p.Waits && (all || relays && p.Relay || rests && p.Cheap && f.Now >= r.began+cheapAfter) {
 			paths[i].Waits, paths[i].Working = false, true
 		}
 	}
@@ -129,5 +133,5 @@ func (r *Ramp) Deadlines(patience time.Duration) []time.Duration {
 		return nil
 	}
 	f := Facts{Patience: patience}
-	return []time.Duration{r.openedAt + step, r.afterHops(1, f), r.afterHops(2, f), r.afterHops(3, f), r.began + shortestRest, r.restUntil}
+	return []time.Duration{r.openedAt + step, r.afterHops(1, f), r.afterHops(2, f), r.afterHops(3, f), r.began + cheapAfter, r.began + shortestRest, r.restUntil}
 }

@@ -15,7 +15,8 @@ const (
 	// stay is how long the paths stay open after their work, for the next edit or a peer's answer.
 	stay = 30 * time.Second
 	// probeAfter is how long a device that reaches no server at all takes the fault to be its own network's.
-	probeAfter = 2 * time.Minute
+	// It leaves the outer mailboxes time to keep the promise of 30 seconds, if the fault is the servers'.
+	probeAfter = 8 * time.Second
 
 	// Enough is how many of the first six must work, for an edit to be left to them.
 	Enough = 3
@@ -113,7 +114,7 @@ func (v *Visitor) Step(f Facts, memory Memory) (_ Memory, begun bool) {
 	}
 	due := None
 	switch {
-	case f.Hurry || f.Online && !f.Crowded:
+	case f.Hurry || f.Online && (!f.Crowded || f.Working == 0):
 		due, v.stranded = v.due(&f, memory), f.Working == 0 && !f.NoOuter
 	case v.probes(&f):
 		due, v.stranded = Write, true
@@ -132,7 +133,7 @@ func (v *Visitor) Step(f Facts, memory Memory) (_ Memory, begun bool) {
 		if v.working, v.doneAt = false, f.Now; f.Online {
 			return v.began, false
 		}
-	case v.working || f.Hurry || f.Now < v.doneAt+stay:
+	case v.working || f.Hurry || f.Online && f.Now < v.doneAt+stay:
 	case v.stranded && f.Online:
 		v.need = Write // The outer mailboxes are all that it has.
 	default:

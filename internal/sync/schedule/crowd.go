@@ -38,13 +38,34 @@ func (dl *dialler) inTurn(want []*link.Link) []*link.Link {
 	paths := make([]ramp.Path, len(want))
 	for i, l := range want {
 		working := l.Released && !l.Failing && (!l.Welcomed || l.Box != nil && !l.Box.Answered())
-		paths[i] = ramp.Path{Relay: l.Role == wire.Relay, Waits: waits(l), Working: working}
+		paths[i] = ramp.Path{Relay: l.Role == wire.Relay, Cheap: l.Role == wire.Mailbox && l.Leased, Waits: waits(l), Working: working}
 	}
 	dl.ramp.Open(paths, dl.rampFacts())
 	for i, l := range want {
 		l.Released = l.Released || waits(l) && !paths[i].Waits
 	}
-	return slices.DeleteFunc(want, waits)
+	return slices.DeleteFunc(want, func(l *link.Link) bool { return waits(l) && (l.Role != wire.Mailbox || !dl.hunt.Opens(l.Rank)) })
+}
+
+func (dl *dialler) reviewHunt() {
+	s := dl.s
+	if !s.clock.Passed(dl.hunt.Deadline()) {
+		return
+	}
+	missing := s.peers.That(func(p *peer.Peer) bool { return !peer.IsHere(p) })
+	q := ramp.Quarry{Now: s.clock.Now, Patience: s.links.Patience(), Missing: len(missing) > 0, Behind: slices.ContainsFunc(missing, s.peers.MustFetchFrom)}
+	for _, route := range s.atlas.Current() {
+		if q.Ranks++; dl.routed[route].Box != nil && dl.routed[route].Box.Answered() {
+			q.Answers++
+		}
+	}
+	dl.hunt.Step(q)
+}
+
+// standsByEarly reports whether a further mailbox is on standby straight after an outage: the hunt needs it, or it is open by datagram already.
+// Closing that would throw its first answer away, and it would be read again later.
+func (dl *dialler) standsByEarly(l *link.Link, rank int) bool {
+	return l.Role == wire.Mailbox && (l.Open && l.Leased || dl.hunt.Opens(rank))
 }
 
 func (dl *dialler) rampFacts() ramp.Facts {

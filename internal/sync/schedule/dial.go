@@ -32,7 +32,9 @@ type dialler struct {
 // outage is what a device knows of outages since it last went online. When one ends every device returns
 // at once, so each opens as few paths as it can, one at a time.
 type outage struct {
-	ramp            ramp.Ramp                  // since a total one, until all paths are open
+	ramp            ramp.Ramp // since a total one, until all paths are open
+	hunt            ramp.Hunt
+	returning       bool                       // from then until standby
 	trustUntil      time.Duration              // how long the usual servers then have
 	crowdUntil      time.Duration              // until then a server that fails is taken to be crowded, and gets no stand-in while another works
 	retrusted       [wire.Direct]time.Duration // when one last ended, by role
@@ -48,7 +50,7 @@ type outage struct {
 }
 
 func (dl *dialler) pathDeadlines() []time.Duration {
-	return []time.Duration{dl.visitEnds, dl.sweepUntil, dl.searchEnds, dl.crowdUntil, dl.trustUntil, clock.After(dl.trustUntil, tuning.RoundLimit), clock.After(dl.s.links.LateAt, tuning.LateFor), dl.calmAt(), dl.fourthMailboxAt(), dl.standbyAt(), dl.hedgeAt(), dl.outer.Deadline(), clock.After(dl.cutOff, tuning.CallSilent)}
+	return []time.Duration{dl.hunt.Deadline(), dl.visitEnds, dl.sweepUntil, dl.searchEnds, dl.crowdUntil, dl.trustUntil, clock.After(dl.trustUntil, tuning.RoundLimit), clock.After(dl.s.links.LateAt, tuning.LateFor), dl.calmAt(), dl.fourthMailboxAt(), dl.standbyAt(), dl.hedgeAt(), dl.outer.Deadline(), clock.After(dl.cutOff, tuning.CallSilent)}
 }
 
 // fourthMailboxAt is when a vault without relays adds a mailbox. Vaults are spread evenly.
@@ -73,6 +75,7 @@ func (dl *dialler) noteReturn(l *link.Link) {
 	}
 	if total {
 		dl.ramp, dl.crowdUntil = ramp.Begin(s.clock.Now, s.replica.Vault()[1]), s.clock.Now+tuning.CrowdFor
+		dl.hunt, dl.returning = ramp.BeginHunt(s.clock.Now), len(s.peers.All) > 0
 	}
 	dl.trustUntil, dl.standingBy = s.clock.Now+tuning.RoundLimit, false
 }
@@ -164,7 +167,7 @@ func (dl *dialler) conditions() routes.Conditions {
 	for _, p := range s.peers.All {
 		c.Follow = c.Follow.Max(routes.ParseReach(p.Known.Stated.Reach))
 	}
-	c.Standby, c.Listen = dl.standingBy, dl.standingBy && s.round.hurry && !s.links.Leaving && !s.allAnswered()
+	c.Standby, c.Listen = dl.standingBy || dl.returning, dl.standingBy && s.round.hurry && !s.links.Leaving && !s.allAnswered()
 	if c.Listen = c.Listen || dl.outer.Need() >= reach.Write; dl.outer.Need() == reach.WriteAll {
 		c.Follow.Mailboxes = math.MaxUint8
 	}
@@ -199,6 +202,7 @@ func (dl *dialler) wantedLinks() (want []*link.Link) {
 		dl.search, dl.searchEnds = routes.Reach{}, 0
 	}
 	dl.endTrust()
+	dl.reviewHunt()
 	conditions := dl.conditions()
 	choices, depth := s.atlas.Choose(conditions)
 	far, farDepth := dl.far.Choose(conditions, s.atlas.Wide && s.atlas.CutOff(conditions.Health))
@@ -211,6 +215,9 @@ func (dl *dialler) wantedLinks() (want []*link.Link) {
 		}
 		// Two places may share a route, and it is on standby only if neither uses it.
 		if choice.Standby && slices.ContainsFunc(choices, func(c routes.Choice) bool { return c.Route == choice.Route && !c.Standby }) {
+			continue
+		}
+		if choice.Standby && !dl.standingBy && !dl.standsByEarly(l, choice.Rank) {
 			continue
 		}
 		l.Rank, l.Spare, l.Outer = choice.Rank, choice.Spare, choice.Outer()

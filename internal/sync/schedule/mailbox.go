@@ -87,7 +87,12 @@ func (dp *depositor) readBox(l *link.Link) {
 		b.ReadChanges = s.replica.Changes()
 	}
 	b.Fruitless = b.Noticed
-	s.links.Request(l, s.links.Hedge(l, b.Read(backlog, b.WantsDeposits)), 0)
+	read := s.links.Hedge(l, b.Read(backlog, b.WantsDeposits))
+	// After an outage the two that were asked for parts may be dead or overloaded, and fetching those from this one would take a dial.
+	if l.Leased && !b.Answered() && (s.dials.crowdUntil > s.clock.Now || s.clock.Within(s.round.reopenedAt, tuning.LiveFor)) {
+		read.Backlog = max(read.Backlog, tuning.CrowdBacklog)
+	}
+	s.links.Request(l, read, 0)
 	b.ReadAt, b.Noticed, b.WantsDeposits = 0, false, false
 }
 

@@ -36,7 +36,11 @@ func (dl *dialler) hedgeAt() time.Duration {
 	if dl.standingBy || s.allAnswered() || s.links.Narrow() || s.links.Strained() || !s.links.Any(link.IsUnheard) {
 		return 0
 	}
-	return s.round.roundAt + max(tuning.HedgeAfter, time.Duration(tuning.HedgeTrips)*s.links.Own.PeerDistance()/2)
+	wait := tuning.HedgeAfter
+	if !s.links.Any(func(l *link.Link) bool { return l.Box != nil && (l.Welcomed || !l.Leased) }) {
+		wait = tuning.HedgeSilentAfter
+	}
+	return s.round.roundAt + max(wait, time.Duration(tuning.HedgeTrips)*s.links.Own.PeerDistance()/2)
 }
 
 // startStandby opens the further ranks, unless that would add to a crowd and the device will stay. It reports whether it has done so just now.
@@ -50,7 +54,7 @@ func (dl *dialler) startStandby() bool {
 	if s.round.hurry {
 		dl.ramp = ramp.Ramp{} // The round has to hear every mailbox before it can end.
 	}
-	dl.standingBy, s.clock.Again = true, true
+	dl.standingBy, dl.returning, s.clock.Again = true, false, true
 	return true
 }
 
