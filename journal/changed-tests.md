@@ -1263,3 +1263,12 @@ These have had no second reader. Each follows [a change of the page](page-on-a-p
 | Steps that edit hidden notes, and `TestTheEditorSavesNoLineEndThatWasNotMeant` | Their record is a login | A bare note's editor uncovers it at once |
 | `TestAKeyActsOnTheRowThatHasTheFocus` | It watches `clipboard.write`, not `writeText` | The page now calls that |
 | `TestADialogActsOnlyOnWhatItShowed` | It waits for "The trash is empty" | The words changed |
+
+## Dead mailboxes
+
+These have had no second reader.
+
+| Test | Change | Why |
+|---|---|---|
+| `outage-brings-no-outer-visits` | The one try of the outer mailboxes must be over by 45 s, and none may follow in the next 225 s. It had to come between 75 s and 195 s | That wait [broke the fifth promise](bugs/six-dead-mailboxes-cut-a-vault-off-for-minutes.md). `six-dead-mailboxes-and-no-relay` holds that the try is made |
+| `TestMailboxesAreBackSoonAfterAnOutage` | Its mailboxes open by datagram, within 6 s and not 20. One that takes a handshake must still rest | [The fix](bugs/mailboxes-are-back-late-after-an-outage.md) spares a crowd's handshakes |

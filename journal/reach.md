@@ -55,7 +55,7 @@ The rest is nine leases and the calls on two relays, each every 26 s, and the fi
 - **An edit arrived and was never acknowledged.** Its reader had lost its live path to the author and lacked nothing, so it never found the author to be away. That was [a known bug](bugs/remainders-from-long-sweeps.md), thought rare; the new scenarios hit it in about a third of their seeds.
 - **Hourly reads were too few for `sync`.** It [exited 0 without an edit](bugs/sync-passes-over-an-edit-in-the-outer-mailboxes.md) that lay there, so each `sync` now reads them. And [an old slot there](bugs/an-old-slot-in-an-outer-mailbox-speaks-for-a-peer.md) passed for a peer's word.
 - **A total outage looked like six dead mailboxes.** Each edit then began a visit, whose dials were still under way when the network came back, and a peer that returned with old lacks asked for all twelve.
-  A run of `offline-week` at full size had 871 violations with that, against 27 to 399 before; other changes were in it too. A device that reaches nothing now tries them after two minutes and then hourly,
+  A run of `offline-week` at full size had 871 violations with that, against 27 to 399 before; other changes were in it too. A device that reaches nothing now tries them after two minutes ([since shortened](bugs/six-dead-mailboxes-cut-a-vault-off-for-minutes.md)) and then hourly,
   and outside a `sync` none visits in a crowd or just after an outage. `outage-brings-no-outer-visits` holds that. A later run with this, and much else, had no violation.
 
 ## Limits

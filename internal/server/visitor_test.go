@@ -30,6 +30,25 @@ func TestRefusedCheckInsAreBookedAtThePaceOfTheDisk(t *testing.T) {
 	}
 }
 
+func TestEditsDoNotQueueBehindBareCheckIns(t *testing.T) {
+	for behind, want := range map[bool]int{false: turnsAtDisk, true: maxCheckIns} {
+		d := datagrams{server: &Server{started: time.Now()}, work: work{channels: map[wire.Name]int{}, sites: map[Source]int{}}}
+		if behind {
+			d.behindUntil.Store(int64(time.Hour))
+		}
+		begins := func(i int, m *wire.CheckIn) bool {
+			return d.work.begin(Source{}, wire.Name{byte(i), byte(i >> 8)}, true, d.turnsFor(m), 0) == 0
+		}
+		bare := 0
+		for begins(bare, &wire.CheckIn{}) {
+			bare++
+		}
+		if edit := begins(bare, &wire.CheckIn{Upload: []wire.Part{{}}}); bare != want || !edit {
+			t.Errorf("behind %v: %d bare check-ins wait for the disk, and an edit begins: %v", behind, bare, edit)
+		}
+	}
+}
+
 func TestTicketKeysChangeDailyAndAreErased(t *testing.T) {
 	dir, now, keys := t.TempDir(), time.Now(), map[datagram.Key]bool{}
 	for day := range 35 {

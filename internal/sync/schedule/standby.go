@@ -38,7 +38,7 @@ func (dl *dialler) hedgeAt() time.Duration {
 	}
 	wait := tuning.HedgeAfter
 	if !s.links.Any(func(l *link.Link) bool { return l.Box != nil && (l.Welcomed || !l.Leased) }) {
-		wait = tuning.HedgeSilentAfter
+		wait /= 2 // None has made a sound.
 	}
 	return s.round.roundAt + max(wait, time.Duration(tuning.HedgeTrips)*s.links.Own.PeerDistance()/2)
 }

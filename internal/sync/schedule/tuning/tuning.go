@@ -132,9 +132,8 @@ const (
 	SpareWait = 3 * time.Second
 	Stagger   = 8 * time.Second
 	// The usual mailboxes have HedgeAfter, or HedgeTrips round trips, before the further ones are read too.
-	// They have HedgeSilentAfter if none has made a sound.
-	HedgeAfter, HedgeSilentAfter = time.Second, 500 * time.Millisecond
-	HedgeTrips                   = 5
+	HedgeAfter = time.Second
+	HedgeTrips = 5
 	// After a muster, word for the peers that have not come waits for up to LongestHush.
 	LongestHush = 20 * time.Second
 	// Within CrowdFor, each first read by datagram asks for CrowdBacklog bytes of small parts.
