@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** A device that reached nothing took the fault to be its own network's for two minutes. After an outage it made no visit for as long, whatever had failed.
 
-**Fix.** It tries the outer mailboxes after 8 s, and leaves them at once if they fail too. After an outage it goes there if none of the six works.
+**Fix.** It tries the outer mailboxes after 8 s, and leaves them after 5 s if they fail too. After an outage it goes there if none of the six works.
 
 **Cost.** Each outage of over 8 s brings one try of six more servers, as one of two minutes did. If it ends during those seconds, the first welcome ends those dials.
 
