@@ -1270,5 +1270,5 @@ These have had no second reader.
 
 | Test | Change | Why |
 |---|---|---|
-| `outage-brings-no-outer-visits` | The one try of the outer mailboxes must be over by 45 s, and none may follow in the next 225 s. It had to come between 75 s and 195 s | That wait [broke the fifth promise](bugs/six-dead-mailboxes-cut-a-vault-off-for-minutes.md). `six-dead-mailboxes-and-no-relay` holds that the try is made |
+| `outage-brings-no-outer-visits` | The one try of the outer mailboxes must be over by 75 s, and none may follow in the next 200 s. It had to come between 75 s and 195 s | That wait [broke the fifth promise](bugs/six-dead-mailboxes-cut-a-vault-off-for-minutes.md). `six-dead-mailboxes-and-no-relay` holds that the try is made |
 | `TestMailboxesAreBackSoonAfterAnOutage` | Its mailboxes open by datagram, within 6 s and not 20. One that takes a handshake must still rest | [The fix](bugs/mailboxes-are-back-late-after-an-outage.md) spares a crowd's handshakes |

@@ -13,8 +13,7 @@ const (
 	// renewEvery keeps deposits from expiring, and lets devices that have no edits hear each other before either is stale.
 	renewEvery = 24 * time.Hour
 	// stay is how long the paths stay open after their work, for the next edit or a peer's answer.
-	// If nothing works, they stay only long enough for the far mailboxes to be tried too.
-	stay, stayCutOff = 30 * time.Second, 5 * time.Second
+	stay = 30 * time.Second
 	// probeAfter is how long a device that reaches no server at all takes the fault to be its own network's.
 	// It leaves the outer mailboxes time to keep the promise of 30 seconds, if the fault is the servers'.
 	probeAfter = 8 * time.Second
@@ -105,18 +104,14 @@ func (v *Visitor) Deadline() time.Duration {
 	case v.need == None || v.working:
 		return 0
 	}
-	return v.leavesAt()
-}
-
-func (v *Visitor) leavesAt() time.Duration {
-	if v.cutOffAt != 0 {
-		return v.doneAt + stayCutOff
-	}
 	return v.doneAt + stay
 }
 
 // Step begins, widens or ends a visit. It returns the memory to store, and reports whether there is new work.
 func (v *Visitor) Step(f Facts, memory Memory) (_ Memory, begun bool) {
+	if v.need != None && v.cutOffAt != 0 && v.cutOffAt < f.RoundAt && !f.Online && !f.Hurry {
+		*v = Visitor{} // The network has changed, so the usual servers have the first try again.
+	}
 	if v.cutOffAt = cmp.Or(v.cutOffAt, f.Now); f.Online {
 		v.cutOffAt = 0
 	}
@@ -141,7 +136,7 @@ func (v *Visitor) Step(f Facts, memory Memory) (_ Memory, begun bool) {
 		if v.working, v.doneAt = false, f.Now; f.Online {
 			return v.began, false
 		}
-	case v.working || f.Hurry || f.Now < v.leavesAt():
+	case v.working || f.Hurry || f.Now < v.doneAt+stay:
 	case v.stranded && f.Online:
 		v.need = Write // The outer mailboxes are all that it has.
 	default:
