@@ -1,10 +1,6 @@
 package records
 
-import (
-	"slices"
-
-	"keystead.example/keystead/internal/vault/records/codec"
-)
+import "keystead.example/keystead/internal/vault/records/codec"
 
 // A purge without the flag ChangeExact erases dead writes by their clocks, since its author may have forgotten some.
 // A value that it never saw can have such a clock too. That value stays current, and must stay in the history when the owner replaces it.
@@ -61,9 +57,10 @@ func (s *State) noteSurvivors(r *Merged) {
 }
 
 // noteUnseen reads such purges by name where it can. It spares each old value that a live write has replaced, directly or not,
-// and to which nothing that they name leads. Behind a change that is absent any could lie, so there the clock still decides.
+// and to which nothing that they name leads. Behind a change that is absent any could lie, and there too the value is kept:
+// the record is alive, so its owner can purge it again.
 func (s *State) noteUnseen(r *Merged, outlived map[Slot]bool) {
-	var blind uint64 // the clock up to which it does
+	var blind uint64 // the clock of purges that are themselves forgotten, and so name nothing
 	var todo []*Change
 	for m := range s.Members(r) {
 		blind = max(blind, s.purgedUpTo(m.id))
@@ -79,11 +76,7 @@ func (s *State) noteUnseen(r *Merged, outlived map[Slot]bool) {
 	}
 	seen := map[*Change]bool{}
 	for ; len(todo) > 0; todo = todo[1:] {
-		c, h := todo[0], todo[0].Header()
-		if c.unproven || h.Flags&codec.ChangeEndsAncestors != 0 || slices.ContainsFunc(slices.Collect(h.ParentIDs()), func(id codec.ChangeID) bool { return s.changes[id] == nil }) {
-			blind = max(blind, h.Clock)
-		}
-		for p := range s.ParentsOf(c) {
+		for p := range s.ParentsOf(todo[0]) {
 			if !seen[p] {
 				seen[p], todo = true, append(todo, p)
 			}
