@@ -1,8 +1,6 @@
 # A purge by release 0.6.0 erased old values that it had never seen
 
-State: open
-
-It is fixed where names prove what the purge had not seen. What stays, below, was found by a reading, and has no test yet.
+State: fixed
 
 **Found by** a model tester, as [the same fault of later purges](a-purge-erases-old-values-that-it-never-saw.md).
 
@@ -12,7 +10,12 @@ It is fixed where names prove what the purge had not seen. What stays, below, wa
 
 **Fix.** The purge also names the changes that its author had, and whatever he had forgotten lies behind one of those. So an old value is spared if a live write has replaced it, and nothing that the purge names leads to it.
 
-**What stays.** Where a named change has a parent that is absent, any value with a lower clock could lie behind that. The clock still decides there, or a purged password would return. It also does for held values, which those releases did not all name.
-What 0.6.0 had erased before the upgrade is gone, but for the 30 days of `undo --paper`.
+**Behind a gap.** At first the clock still decided where a named change had a parent that was absent, for fear that a purged password would return. A test showed the loss: after 20 edits 0.6.0's checkpoint has such a gap.
+That exception is deleted. In 30 arrangements of lengths and checkpoints, no value that the purge had seen came back, since a checkpoint that has forgotten a change still covers its revision. If one did, its record is alive and can be purged again.
 
-**Test.** `TestAPurgeByAClockSparesAnOldValueThatItNeverSaw`, which failed before. It writes the purge by a stand-in, and not by that release's program.
+**Held values.** A reading said that the clock also decides for those. I could not make that show: a replaced held value that the purge had not seen is kept.
+Dropping the purge's rule for held history altogether was tried, and brought back one that it had seen.
+
+What 0.6.0 had erased before the upgrade is gone, but for the 30 days of `undo --paper`. A purge that a checkpoint has forgotten names nothing, so its clock still decides about an edit that was given up and comes later.
+
+**Tests.** `TestAPurgeByAClockSparesAnOldValueThatItNeverSaw` and `TestAPurgeByAClockEndsOnlyWhatItSawBehindAGap` failed before. `TestAPurgeByAClockSparesAReplacedHeldValueThatItNeverSaw` never did. They write the purge by a stand-in, and not by that release's program.

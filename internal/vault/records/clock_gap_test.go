@@ -33,3 +33,28 @@ func TestAPurgeByAClockEndsOnlyWhatItSawBehindAGap(t *testing.T) {
 	recordstest.Equal(t, "keeps what it never saw", purgeByClockOverAGap(t, false).Keeps("early"), true)
 	recordstest.Equal(t, "keeps what it saw", purgeByClockOverAGap(t, true).Keeps("early"), false)
 }
+
+// keepsHeldPast has a laptop purge as 0.6.0 did, before or after it gets a held password and the held one that replaced it.
+func keepsHeldPast(t *testing.T, laptopSawThem bool) bool {
+	laptop, phone := recordstest.Pair(t)
+	phone.Set("site", "password", "early")
+	phone.Set("site", "password", "last")
+	for i := range 5 {
+		laptop.Set("site", "password", fmt.Sprint("seen ", i))
+	}
+	hear := func() {
+		laptop.Receive(phone.Batches...)
+		laptop.Hold(phone, 0)
+	}
+	if laptopSawThem {
+		hear()
+	}
+	laptop.Save(edit.Draft(laptop.State, laptop.Now, laptop.Random, func(e *edit.Editor) error { e.PurgeByClock(laptop.Lookup("site")); return nil }))
+	hear()
+	return laptop.Keeps("early")
+}
+
+func TestAPurgeByAClockSparesAReplacedHeldValueThatItNeverSaw(t *testing.T) {
+	recordstest.Equal(t, "keeps what it saw", keepsHeldPast(t, true), false)
+	recordstest.Equal(t, "keeps what it never saw", keepsHeldPast(t, false), true)
+}
