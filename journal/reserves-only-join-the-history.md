@@ -33,15 +33,18 @@ All on the merge alone. But for the first row, one script in eight is of the lon
 | The first two | 110000001 | 200,000 | 4: two `trash`, `move`, `unsettled` |
 | And the four mends | 120000001 | 1,000,000 | 14: **one `revived`, one `unpurged`**, five `housekeeping`, three `trash`, two `move`, two `doubled` |
 | And those two mended, both `move`, and one `housekeeping` | 150000001 | 121,000 | 3: `path`, `trash`, `twice` |
+| And the `doubled` | 180000001 | 221,000 | 4: two `trash`, [`checkpoint`](bugs/a-checkpoint-revives-an-accepted-value.md), `unspared` |
+| And those last two: the present code | 190000001 | 349,000 | 7: **one `lost`, one `unheld`**, two `housekeeping`, `trash`, `twice`, `unrefused` |
 
 The [`revived`](bugs/a-follower-does-not-know-a-value-that-a-move-gave-a-path.md) and the [`unpurged`](bugs/a-void-reserve-comes-back.md) script fail on the old code too, and so does the `doubled` one that I tried. There a follower now brings the ties of twins that a purge of the history had taken.
-Two values in a million is about what another million may find, so none is proved absent. `-near` now draws from the mended scripts too, and shrinks what fails. In 72,000 such scripts it found one more value, the void reserve in a move.
+The `lost` and the `unheld` script are open, and not traced. In both, a device restores an old value, purges the history while its own saves are unconfirmed, and then follows a move. A wait for all saves is the first thing to try.
+`-near` now draws from the mended scripts too, and shrinks what fails. In 80,000 such scripts it found one more value, the void reserve in a move.
 
 ## Wrong guesses
 
 - My mend for a replaced held acceptance hid its value from the history, but a move still took the reserve of that. It caused both failures of the kind `move` in the million. The mend for that then dropped a reserve beside a void acceptance, which a later sweep found as `unspared`.
 - I marked a follower's reserve with the flag of made-up writes, which an acceptance skips. Accepting a held restore would then have dropped the reserve and left its new copy behind. No sweep found that; I saw it when I listed the flag's readers. `TestAFollowersReserveOutlivesARestoreThatIsAccepted` failed until it was mended.
-- I expected to need a wait for all saves, or for acceptances. No sample of a value asks for either.
+- I took a device's own saves to need no wait, since they are held only together with its purge. The last sweep puts that in doubt.
 
 ## A second reading of the samples that were blamed on the model
 
@@ -82,5 +85,5 @@ These have had no second reader.
 |---|---|
 | No reserve is ever held | A restore that crosses `purge --history` would put the purged passwords back with no word. Reasoned |
 | The crossed record goes to the trash, as other remains of a purge do | The next `trash empty` would erase what the owner believes he has restored. Reasoned |
-| [`purge --history` waits for all saves](../lab/trials/a-purge-of-the-history-waits-for-all-saves.patch) | Changing a password and erasing the old one would need every device. A device's own saves are held only together with its purge, and no sample is left that needs it |
+| [`purge --history` waits for all saves](../lab/trials/a-purge-of-the-history-waits-for-all-saves.patch) | Changing a password and erasing the old one would need every device. It has not been tried on the last two samples |
 | A record with only reserves of discarded values is hidden | It could then never be purged. Reasoned |
