@@ -1,6 +1,7 @@
 package keystead
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 
@@ -90,4 +91,29 @@ func (v *Vault) PreviousServers() (list []byte, err error) {
 		return fmt.Errorf("an earlier server list: %w", ErrNotFound)
 	})
 	return list, err
+}
+
+// OwnServers is the servers that one device offers its vault.
+type OwnServers struct {
+	Device string `json:"device"`
+	// List is a server list file.
+	List json.RawMessage `json:"list"`
+}
+
+// SetOwnServers has all devices use the servers of a list file, up to four, beside the vault's list. They replace those that this device
+// offered before, and are used for as long as it is paired under its present keys. With no list it offers none. It works while locked.
+func (v *Vault) SetOwnServers(list []byte) error {
+	return v.driver.Do(func(c *core.Core) error { return c.Replica.SetOwnServers(list) })
+}
+
+// OwnServers returns what each paired device offers.
+func (v *Vault) OwnServers() (offers []OwnServers, err error) {
+	offers = []OwnServers{}
+	err = v.driver.View(func(c *core.Core) error {
+		for _, own := range c.Replica.Places.OwnServers() {
+			offers = append(offers, OwnServers{c.Replica.Roster().Get(own.Act.Author).Name, own.Marshal()})
+		}
+		return nil
+	})
+	return offers, err
 }

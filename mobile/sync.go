@@ -62,6 +62,12 @@ func (v *Vault) Servers() ([]byte, error) { return plain(v.vault.Servers()) }
 // SetServers makes a server list file the one that all the vault's devices use.
 func (v *Vault) SetServers(list []byte) error { return coded(v.vault.SetServers(list)) }
 
+// SetOwnServers has all devices use the servers of a list file beside the vault's list, for as long as this one is paired. nil offers none.
+func (v *Vault) SetOwnServers(list []byte) error { return coded(v.vault.SetOwnServers(list)) }
+
+// OwnServers returns, as a JSON array, the servers that each device offers.
+func (v *Vault) OwnServers() (string, error) { return asJSON(v.vault.OwnServers()) }
+
 // ReplaceServers is SetServers for a list that it refuses as "list-order".
 func (v *Vault) ReplaceServers(list []byte) error { return coded(v.vault.ReplaceServers(list)) }
 

@@ -80,7 +80,7 @@ func (a *app) serversCmd() *cobra.Command {
 		case len(servers) == 0 && a.json:
 			return a.printJSON(struct{}{})
 		case len(servers) == 0:
-			console.Say("no server list: this vault syncs on the local network only")
+			console.Say("no server list: this vault syncs on the local network only, and by any that `keystead servers own` shows")
 		}
 		for row := range bytes.Lines(servers) {
 			a.line("%s", bytes.ReplaceAll(bytes.TrimRight(row, "\r\n"), []byte("\t"), []byte("  ")))
@@ -88,6 +88,6 @@ func (a *app) serversCmd() *cobra.Command {
 		return nil
 	}
 	cmd := a.command("servers", "Show or replace the vault's server list", 0, 0, show)
-	cmd.AddCommand(a.command("show", "Print the server list, in the form that `join --servers` reads", 0, 0, show), a.setServersCmd(), a.revertServersCmd())
+	cmd.AddCommand(a.command("show", "Print the server list, in the form that `join --servers` reads", 0, 0, show), a.setServersCmd(), a.revertServersCmd(), a.ownServersCmd())
 	return cmd
 }

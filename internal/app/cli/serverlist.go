@@ -19,6 +19,7 @@ import (
 	"keystead.example/keystead/internal/host/publisher"
 	"keystead.example/keystead/internal/host/transport"
 	"keystead.example/keystead/internal/proto/serverlist"
+	"keystead.example/keystead/internal/proto/wire"
 )
 
 const listTimeout = time.Minute
@@ -93,6 +94,53 @@ func (a *app) revertServersCmd() *cobra.Command {
 	})
 	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "do not ask")
 	return cmd
+}
+
+func (a *app) ownServersCmd() *cobra.Command {
+	var none bool
+	cmd := a.command("own [FILE]", "Show your own servers, which are used beside the list, or set those that this device offers", 0, 1, func(args []string) (err error) {
+		var servers []byte
+		switch {
+		case none && len(args) > 0:
+			return exit.Usagef("give a file or --none, not both")
+		case len(args) > 0:
+			if servers, err = a.readServers(args[0]); err != nil {
+				return err
+			}
+		case !none:
+			return a.showOwnServers()
+		}
+		if _, err := call(a, ops.SetOwnServers, servers); err != nil {
+			return err
+		}
+		a.saved("set the servers that this device offers")
+		return nil
+	})
+	cmd.Flags().BoolVar(&none, "none", false, "offer no servers")
+	return cmd
+}
+
+func (a *app) showOwnServers() error {
+	offers, err := ask(a, ops.OwnServers)
+	if err != nil {
+		return err
+	} else if a.json {
+		return a.printJSON(offers)
+	} else if len(offers) == 0 {
+		console.Say("no device offers servers of its own")
+	}
+	for _, offer := range offers {
+		list, err := serverlist.Parse(offer.List)
+		if err != nil {
+			return err
+		}
+		for _, role := range []wire.Role{wire.Relay, wire.Mailbox} {
+			for _, s := range list.Servers(role) {
+				a.line("%q: %s %s", offer.Device, role, strings.TrimSpace(s.Addr+" "+s.Also))
+			}
+		}
+	}
+	return nil
 }
 
 // previewServers says what a list would change.

@@ -47,7 +47,7 @@ func CheckNetwork(ctx context.Context, d *driver.Driver) (checks []paths.Check) 
 	var manager driver.Links
 	hasServers := false
 	_ = d.View(func(c *core.Core) error {
-		manager, hasServers = d.Paths(), c.Replica.Editions.Servers() != nil
+		manager, hasServers = d.Paths(), c.Replica.Places.AllServers() != nil
 		if fault := d.Follower().Fault(); fault != nil {
 			checks = append(checks, paths.Check{
 				Name: "server list", Detail: "its latest edition could not be fetched: " + fault.Error(),

@@ -318,7 +318,7 @@ func (i *Invitation) AnswerTo(text string) error {
 	d := i.device
 	return d.View(func(c *core.Core) error {
 		seen.Seed = i.code.Seed
-		i.code, i.paths = seen, seen.Paths(c.Replica.Editions.Servers(), pairingDepth)
+		i.code, i.paths = seen, seen.Paths(c.Replica.Places.AllServers(), pairingDepth)
 		d.Steer()
 		return nil
 	})

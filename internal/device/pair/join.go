@@ -203,7 +203,7 @@ func (j *joining) openEarlier(passphrase []byte) (err error) {
 		return err
 	}
 	if j.earlier.Replica.Unlock(author); j.Servers == nil && !d.Options().Network.NoServers {
-		j.Servers = j.earlier.Replica.Editions.Servers()
+		j.Servers = j.earlier.Replica.Places.AllServers()
 	}
 	return j.earlier.Replica.Rejoiner.CanBequeath()
 }

@@ -35,7 +35,7 @@ func (i *Invitation) nameServers() error {
 func (i *Invitation) openServers(depth int) (found bool) {
 	d, more := i.device, false
 	_ = d.View(func(c *core.Core) error {
-		all := i.code.Paths(c.Replica.Editions.Servers(), depth)
+		all := i.code.Paths(c.Replica.Places.AllServers(), depth)
 		more, i.paths = len(all) > len(i.paths), all
 		d.Steer()
 		return nil

@@ -3,7 +3,6 @@ package routes
 import (
 	"slices"
 
-	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/replica"
@@ -25,7 +24,8 @@ type Counted struct {
 }
 
 // addAnchors gives a place the anchors and draining mailboxes of its list. since returns the earliest serial that a peer may be on.
-func (m *Map) addAnchors(p *place, secret crypt.Secret, list *serverlist.List, since func(*replica.Peer) uint64) {
+func (m *Map) addAnchors(p *place, list *serverlist.List, since func(*replica.Peer) uint64) {
+	secret := p.secret
 	route := func(s wire.Server) int { return m.addMailbox(Route{pathTo(secret, wire.Mailbox, s), secret}) }
 	p.since = since
 	for _, e := range list.Eras(secret.Derive("rank")) {

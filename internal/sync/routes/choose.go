@@ -67,6 +67,8 @@ func (m *Map) Choose(c Conditions) (want []Choice, reach Reach) {
 			want, _ = c.choose(want, ranked, count, depth, standby)
 		}
 		switch {
+		case p.own:
+			continue
 		case p.mayBeHere == nil:
 			want, reach = c.ChooseCurrent(want, p.relays, p.mailboxes)
 		case m.anyPeer(p.mayBeHere) || m.readsAbandoned(p):
@@ -114,7 +116,9 @@ func (m *Map) Choose(c Conditions) (want []Choice, reach Reach) {
 		}
 	}
 	for _, p := range m.places {
-		if c.Standby && (p.mayBeHere == nil || m.anyPeer(p.mayBeHere)) || c.Listen && p.lasting {
+		if p.own {
+			want = m.chooseOwn(want, p, c)
+		} else if c.Standby && (p.mayBeHere == nil || m.anyPeer(p.mayBeHere)) || c.Listen && p.lasting {
 			want = m.chooseDraining(m.chooseAnchors(want, p, c.Health), p)
 		}
 	}

@@ -31,7 +31,7 @@ type Far struct {
 // AddFar adds the far mailboxes that are known to be of use, and some more by a chance of so many in Surely.
 func (m *Map) AddFar(chance int) Far {
 	f, r := Far{m: m}, m.replica
-	if len(m.places) == 0 || len(r.Editions.Servers().Mailboxes) <= outerDepth {
+	if list := r.Editions.Servers(); len(m.places) == 0 || list == nil || len(list.Mailboxes) <= outerDepth {
 		return f
 	}
 	secret, _ := r.Places.Rendezvous()

@@ -12,7 +12,7 @@ import (
 // joins reports whether a peer's news may be at a place, or the peer may look there for this device's. That is so where
 // its latest statement allows, and at home: either may have moved on, by a removal of which the other has not heard.
 func (p *place) joins(peer *replica.Peer) bool {
-	return p.mayBeHere == nil || p.lasting || !p.extra && p.mayBeHere(peer) && (p.anchored == nil || !p.anchored(peer))
+	return (p.mayBeHere == nil || p.lasting || !p.extra && p.mayBeHere(peer)) && (p.counts == nil || p.counts(peer))
 }
 
 // Current returns the first six mailboxes of the current place.
@@ -66,7 +66,7 @@ func (m *Map) Depots() (depots [][]int) {
 		left := func(peer *replica.Peer) bool { return !p.mayBeHere(peer) }
 		expected := func(peer *replica.Peer) bool { return m.isExpected(p, peer) }
 		switch {
-		case p.extra:
+		case p.extra, p.spare:
 		case p.lasting && m.anyPeer(func(peer *replica.Peer) bool { return p.mayBeHere(peer) && m.mayBeBetween(peer) }):
 			// Such a peer may write only to the first at home, or to the others if that has failed it.
 			depots = slices.AppendSeq(depots, slices.Chunk(usual, 1))

@@ -34,6 +34,7 @@ type Route struct {
 // first place, home, stays in use too: it is the one place that every member knows,
 // however long it slept and whatever backup it was restored from.
 type place struct {
+	secret            crypt.Secret
 	relays, mailboxes []int // indexes into Map.Routes, by rank
 	// eras and draining are empty unless its list is the latest known edition, with that serial.
 	// since then returns the earliest that a peer may be on.
@@ -41,8 +42,8 @@ type place struct {
 	draining []int
 	serial   uint64
 	since    func(*replica.Peer) uint64
-	// anchored reports whether a peer counts the anchors of a later edition, and so nothing here. It may be nil.
-	anchored func(*replica.Peer) bool
+	// counts, unless it is nil, reports whether a sync needs the place for a peer that may be there.
+	counts func(*replica.Peer) bool
 	// convicted holds the convicted mailboxes near the top, and few says that hardly any others remain.
 	convicted []int
 	few       bool
@@ -57,6 +58,8 @@ type place struct {
 	visited bool
 	// extra says that whatever is left there is left at home too, if it can be. So no sync needs to hear it.
 	extra bool
+	// own says that its servers are the owner's own, and spare that the vault has other mailboxes, so no round waits for these.
+	own, spare bool
 	// retired says that a later edition of its list is known.
 	retired bool
 	// act is the one that set its list, if the owner has since set another.
@@ -82,58 +85,89 @@ type Map struct {
 
 	replica  *replica.Replica
 	places   []*place // the current one first
-	outdated func() bool
+	outdated []func() bool
 	hasOuter bool
 }
+
+// HasServers reports whether the device uses a list, or servers of the owner's own.
+func (m *Map) HasServers() bool { return len(m.places) > 0 }
 
 // HasOuter reports whether a wide map has more mailboxes than another.
 func (m *Map) HasOuter() bool { return m.hasOuter }
 
 // Outdated reports whether a peer has turned out to be on a list that the map leaves out, or home has filled or emptied.
-func (m *Map) Outdated() bool { return m.outdated != nil && m.outdated() }
+func (m *Map) Outdated() bool {
+	return slices.ContainsFunc(m.outdated, func(changed func() bool) bool { return changed() })
+}
 
 // New works out a replica's map. It holds until the replica's roster changes, or it is Outdated.
 func New(r *replica.Replica, noServers, wide bool) *Map {
-	secret, removal := r.Places.Rendezvous()
+	secret, _ := r.Places.Rendezvous()
 	m := &Map{replica: r, Meet: slices.Compact([][32]byte{secret.Derive("direct"), r.Places.HomeSecret().Derive("direct")})}
 	if m.Wide, m.Boxes = wide, map[wire.Name]bool{}; noServers {
 		return m
 	}
 	list := r.Editions.Servers()
-	if list == nil {
-		return m
+	// The first place is the device's own, by which it judges whether it is cut off.
+	ownFirst := list == nil || len(list.Relays)+len(list.Mailboxes) == 0
+	if ownFirst {
+		m.addOwn(list)
 	}
+	if list != nil {
+		m.addEditions(list)
+	}
+	if !ownFirst {
+		m.addOwn(list)
+	}
+	return m
+}
+
+// addList adds the places of a list that is in use. It returns the current one, and home if that is another.
+func (m *Map) addList(list *serverlist.List) []*place {
+	r := m.replica
+	secret, removal := r.Places.Rendezvous()
 	unmoved := func(p *replica.Peer) bool { return removal != nil && !r.Peers.Confirmed(p, removal) }
-	first, since := m.addPlace(secret, list), r.Places.EarliestSerial()
-	m.addAnchors(first, secret, list, since)
+	home := m.addPlace(secret, list)
+	main := []*place{home}
 	if removal != nil {
-		first = m.addPlace(r.Places.HomeSecret(), list)
-		first.mayBeHere, first.lasting = unmoved, true
-		m.addAnchors(first, r.Places.HomeSecret(), list, since)
+		home = m.addPlace(r.Places.HomeSecret(), list)
+		home.mayBeHere, home.lasting, main = unmoved, true, append(main, home)
 	}
 	for _, former := range r.Places.FormerPlaces() {
 		p := m.addPlace(former.Secret, list)
 		p.mayBeHere, p.extra = former.MayUse, true
 		p.relays = nil // Every device keeps two at home.
 	}
-	lists, otherList := r.Places.EarlierLists()
-	m.addAbandoned(list, lists)
-	full := m.homeIsFull(first)
+	full := m.homeIsFull(home)
 	if full {
 		m.addPairs(list, unmoved)
 	}
-	m.outdated = func() bool { return otherList() || m.homeIsFull(first) != full }
+	m.outdated = append(m.outdated, func() bool { return m.homeIsFull(home) != full })
+	return main
+}
+
+// addEditions adds the places of the list in force, and of the earlier lists and editions on which a peer may be.
+func (m *Map) addEditions(list *serverlist.List) {
+	r := m.replica
+	secret, removal := r.Places.Rendezvous()
+	lists, otherList := r.Places.EarlierLists()
+	m.outdated = append(m.outdated, otherList)
+	for _, p := range m.addList(list) {
+		m.addAnchors(p, list, r.Places.EarliestSerial())
+	}
+	m.addAbandoned(list, lists)
 	for i, earlier := range lists {
 		retired := earlier.Replaced == nil || i+1 < len(lists) && lists[i+1].Replaced == earlier.Replaced
 		add := func(secret crypt.Secret) *place {
 			p := m.addPlace(secret, earlier.List)
-			p.stated, p.retired, p.anchored = earlier.Stated, retired, earlier.Anchored
+			p.stated, p.retired = earlier.Stated, retired
+			p.counts = func(peer *replica.Peer) bool { return !earlier.Anchored(peer) }
 			// The anchors tell of such a peer's edits, but a backlog lies only in the usual mailboxes of its own edition.
 			p.mayBeHere = func(peer *replica.Peer) bool {
 				return earlier.MayUse(peer) && (!earlier.Anchored(peer) || r.Contact.MustFetchFrom(peer))
 			}
 			if !retired {
-				m.addAnchors(p, secret, earlier.List, earlier.Since)
+				m.addAnchors(p, earlier.List, earlier.Since)
 			}
 			return p
 		}
@@ -142,7 +176,6 @@ func New(r *replica.Replica, noServers, wide bool) *Map {
 			add(secret)
 		}
 	}
-	return m
 }
 
 // FormerList returns the oldest act whose list has a mailbox that the list in force does not, or nil.
@@ -181,7 +214,7 @@ func (m *Map) addPlace(secret crypt.Secret, list *serverlist.List) *place {
 	}
 	convicted := func(s wire.Server) bool { return m.replica.Places.Convicted(s.Key) }
 	honest := list.Without(wire.Mailbox, convicted)
-	p := &place{relays: rank(wire.Relay, list, relayDepth), few: len(honest.Mailboxes) < mailboxCount}
+	p := &place{secret: secret, relays: rank(wire.Relay, list, relayDepth), few: len(honest.Mailboxes) < mailboxCount}
 	if liars := len(list.Mailboxes) - len(honest.Mailboxes); liars > 0 {
 		// Each conviction that a peer knows of takes it one rank further.
 		for _, path := range Paths(secret, list, wire.Mailbox, mailboxDepth+min(liars-1, outerDepth)) {

@@ -8,7 +8,9 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/members/trust"
+	"keystead.example/keystead/internal/vault/servers/places"
 )
 
 // ErrListOrder refuses a server list that does not follow from the vault's.
@@ -42,6 +44,49 @@ func (r *Replica) setServers(data []byte, overrule bool) error {
 		return fmt.Errorf("server list: %w", err)
 	}
 	return nil
+}
+
+// serveAllowance keeps a device whose address often changes from using up what its link key may sign.
+const serveAllowance = trust.LinkAllowance / 8
+
+var errServed = errors.New("this device has changed its own servers too many times: renew it")
+
+// SetOwnServers offers the vault the servers of a list file, in place of those that this device has offered. With no data it offers none.
+func (r *Replica) SetOwnServers(data []byte) error {
+	r.Tick()
+	var body []byte
+	if len(data) > 0 {
+		list, err := serverlist.Parse(data)
+		if err != nil {
+			return err
+		}
+		if body, err = places.OwnBody(list); err != nil {
+			return err
+		}
+	}
+	last, used := new(format.Revision), len(body)
+	for _, a := range r.trust.Roster().Of(format.Serve) {
+		if a.Author != r.local.ID {
+			continue
+		}
+		if used += trust.ActSize(a); last.Seq == 0 || a.Ref().Compare(last.Ref()) > 0 {
+			last = a
+		}
+	}
+	switch {
+	case !r.trust.Self().Paired():
+		return local.ErrNotPaired
+	case r.state.Joining != nil:
+		return local.ErrJoining
+	case slices.Equal(last.Raw.Body, body):
+		return nil
+	case r.local.IsRestored():
+		return errNotRefilled
+	case body != nil && used > serveAllowance:
+		return errServed
+	}
+	_, err := r.write(r.asSelf(), format.Header{Kind: format.Serve, Op: new(format.Op)}, body)
+	return err
 }
 
 // Convict writes into the history that the vault leaves a mailbox, with the receipts that prove

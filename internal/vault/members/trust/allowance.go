@@ -89,7 +89,7 @@ func (ac *Acts) hasCause(rev *format.Revision) bool {
 // with a publisher any may have. Evidence raises an alarm only against a mailbox of the list in use.
 func (ac *Acts) everListed(mailbox wire.Key) bool {
 	for _, a := range ac.stored {
-		if a.Kind != format.Servers {
+		if a.Kind != format.Servers && a.Kind != format.Serve {
 			continue
 		}
 		list, err := serverlist.ParseWritten(a.Raw.Body)

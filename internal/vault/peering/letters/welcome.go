@@ -65,6 +65,9 @@ func (lw *Writer) Welcome(id format.DeviceID) ([]byte, error) {
 			}
 		}
 	}
+	for _, own := range lw.places.OwnServers() {
+		acts = append(acts, lw.trust.Get(own.Act.Hash))
+	}
 	if short {
 		w.Intro = lw.trust.Introduce(acts)
 	}

@@ -52,6 +52,8 @@ func (al *Raiser) AnnounceAct(rev *format.Revision) {
 	case al.local.Joining != nil, al.trust.Roster().IsRoll(rev):
 	case rev.Kind == format.Admit:
 		al.trust.AnnounceChange(rev, rev.Op.Device.ID())
+	case rev.Kind == format.Serve:
+		al.places.AnnounceOwn(rev)
 	case rev.Kind == format.Servers:
 		al.places.AnnounceServers(rev)
 	case rev.Kind == format.HandOver && len(rev.Op.Brought) > 0 && rev.Op.Salvaged:

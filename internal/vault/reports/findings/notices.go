@@ -11,7 +11,7 @@ import (
 // WhileSigning runs the storing of a revision that this device has just signed. A change of members or servers that the
 // owner makes here asks him nothing. One that comes from elsewhere does, even under this device's keys.
 func (l *List) WhileSigning(rev *format.Revision, store func()) {
-	if !rev.Kind.IsMembership() && rev.Kind != format.Servers {
+	if !rev.Kind.IsMembership() && rev.Kind != format.Servers && rev.Kind != format.Serve {
 		store()
 		return
 	}

@@ -58,7 +58,8 @@ func (a *Abandoned) IsRead(box wire.Name) bool {
 
 // hasSlots reports whether this device can have written to a mailbox.
 func (pl *Places) hasSlots() bool {
-	return !pl.local.Backup && pl.editions.Servers() != nil && (len(pl.editions.Servers().Mailboxes) > 0 || pl.HasChangedServers())
+	all := pl.AllServers()
+	return !pl.local.Backup && all != nil && (len(all.Mailboxes) > 0 || pl.HasChangedServers())
 }
 
 // ownSlots stands for those of the present keys.

@@ -116,6 +116,12 @@ func earliestSerial(act *format.Revision, list *serverlist.List, stated func(*pe
 	}
 }
 
+// KnowsList reports whether a peer has confirmed the act that set the list in force, of which there must be one.
+func (pl *Places) KnowsList(p *peers.Peer) bool {
+	acts, _ := pl.trust.PinnedLists(1)
+	return pl.peers.Confirmed(p, acts[0])
+}
+
 // HasChangedServers reports whether there is an earlier list on which a peer could be.
 func (pl *Places) HasChangedServers() bool { return len(pl.trust.Roster().Of(format.Servers)) > 1 }
 

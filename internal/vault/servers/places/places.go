@@ -109,7 +109,7 @@ func (pl *Places) AnnounceUndone(before *membership.Roster) {
 // ReportFault raises the finding for evidence. The address comes from the server
 // list, since only the key is proved.
 func (pl *Places) ReportFault(f *format.Fault) {
-	list := pl.editions.Servers()
+	list := pl.AllServers()
 	if list == nil {
 		return
 	}

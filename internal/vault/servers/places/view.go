@@ -3,6 +3,7 @@ package places
 import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/peering/peers"
 )
@@ -14,6 +15,10 @@ type View interface {
 	NoteHomeVisit()
 	EarliestSerial() func(*peers.Peer) uint64
 	EarlierLists() (earlier []EarlierList, outdated func() bool)
+	KnowsList(p *peers.Peer) bool
+	OwnServers() []Own
+	EndedOwnServers() []EndedOwn
+	AllServers() *serverlist.List
 	HasChangedServers() bool
 	Swept() int64
 	SetSwept(wall int64)

@@ -1,0 +1,148 @@
+package keystead_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/proto/serverlist"
+	"keystead.example/keystead/internal/proto/wire"
+)
+
+// offer has a device offer a new relay and mailbox.
+func (w *world) offer(d *device) *serverlist.List {
+	w.Helper()
+	own := &serverlist.List{Relays: []wire.Server{w.serve(wire.Relay)}, Mailboxes: []wire.Server{w.serve(wire.Mailbox)}}
+	w.ok(d.SetOwnServers(own.Marshal()))
+	return own
+}
+
+func (w *world) offering(d *device) (names []string) {
+	w.Helper()
+	offers, err := d.OwnServers()
+	w.ok(err)
+	for _, o := range offers {
+		names = append(names, o.Device)
+	}
+	slices.Sort(names)
+	return names
+}
+
+func (w *world) uses(d *device, s wire.Server) bool {
+	w.Helper()
+	status, err := d.Status()
+	w.ok(err)
+	return slices.ContainsFunc(status.Paths, func(p keystead.PathInfo) bool { return p.Addr == s.Addr })
+}
+
+// household returns a NAS that is the only server of its vault, and two devices that it has paired. All are offline.
+func (w *world) household() (nas, laptop, phone *device, own *serverlist.List) {
+	nas = w.create("nas")
+	own = w.offer(nas)
+	nas.Connect()
+	laptop, phone = w.pair(nas, w.blank(), "laptop"), w.pair(nas, w.blank(), "phone")
+	w.converge(nas, laptop, phone)
+	for _, d := range []*device{nas, laptop, phone} {
+		w.reopen(d)
+	}
+	return nas, laptop, phone, own
+}
+
+func TestAVaultWithNoListPairsAndSyncsByItsOwnServers(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		w := newWorld(t, 0, 0)
+		_, laptop, phone, own := w.household()
+		w.set(laptop, "bank", "new")
+		if err := laptop.Sync(w.context(laptop)); errors.Is(err, keystead.ErrUnreached) || laptop.LastSync().Left.Mailboxes != 1 {
+			t.Fatalf("%v, with %+v", err, laptop.LastSync())
+		}
+		w.refuse(phone, own.Mailboxes[0].Addr)
+		if err := phone.Sync(w.context(phone)); !errors.Is(err, keystead.ErrUnreached) {
+			t.Errorf("without the mailbox: %v", err)
+		}
+		w.refuse(phone)
+		w.ok(phone.Sync(w.context(phone)))
+		w.expect(phone, "bank", "new")
+		w.quiet(laptop, phone)
+	})
+}
+
+func TestAnOfferCrossesANewListAndAnotherOffer(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		w := newWorld(t, 1, 1)
+		all := w.fleet(3)
+		for _, d := range all {
+			w.reopen(d)
+		}
+		all[0].Lock()
+		first, second := w.offer(all[0]), w.offer(all[1])
+		list := &serverlist.List{Serial: 2, Mailboxes: []wire.Server{w.serve(wire.Mailbox)}}
+		w.ok(all[2].SetServers(list.Marshal()))
+		for _, d := range all {
+			d.Connect()
+		}
+		w.converge(all...)
+		for _, d := range all {
+			if !w.uses(d, first.Mailboxes[0]) || !w.uses(d, second.Relays[0]) || !w.uses(d, list.Mailboxes[0]) {
+				t.Errorf("a device uses only some, and knows the offers of %q", w.offering(d))
+			}
+		}
+	})
+}
+
+func TestOwnServersBesideAListCarryEditsAndFailNobody(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		w := newWorld(t, 0, 1)
+		all := w.fleet(2)
+		own := w.offer(all[0])
+		w.converge(all...)
+		for _, d := range all {
+			w.refuse(d, w.listedMailboxes()...)
+		}
+		w.set(all[0], "bank", "new")
+		_ = all[0].Sync(w.context(all[0]))
+		if err := all[1].Sync(w.context(all[1])); !errors.Is(err, keystead.ErrUnreached) {
+			t.Errorf("with only the owner's own mailbox: %v", err)
+		}
+		w.expect(all[1], "bank", "new")
+
+		// Away from home, the NAS's address is silent.
+		w.refuse(all[0])
+		_ = all[0].Sync(w.context(all[0]))
+		all[1].dialBy(func(ctx context.Context, network, addr string) (net.Conn, error) {
+			if addr == own.Relays[0].Addr || addr == own.Mailboxes[0].Addr {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			return w.dial(ctx, network, addr)
+		})
+		w.reopen(all[1])
+		began := time.Now()
+		if w.ok(all[1].Sync(w.context(all[1]))); time.Since(began) > 3*time.Second {
+			t.Errorf("the sync took %v", time.Since(began))
+		}
+		t.Log(time.Since(began))
+	})
+}
+
+func TestARemovedDevicesServersCarryOnlyTheWordOfThat(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		w := newWorld(t, 0, 0)
+		_, laptop, phone, thiefs := w.household()
+		w.ok(laptop.RemoveDevice("nas"))
+		next := w.offer(laptop)
+		laptop.Connect()
+		phone.Connect()
+		w.converge(laptop, phone)
+		w.eventually("the end of the removed device's servers", func() bool {
+			return !w.uses(laptop, thiefs.Mailboxes[0]) && !w.uses(phone, thiefs.Mailboxes[0]) && w.uses(phone, next.Mailboxes[0])
+		})
+		if got := w.offering(phone); !slices.Equal(got, []string{"laptop"}) {
+			t.Errorf("the offers are of %q", got)
+		}
+	})
+}
