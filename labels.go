@@ -19,7 +19,7 @@ type Label struct {
 	Trashed  bool `json:"trashed,omitempty"`
 }
 
-// Labels labels the records that Search would give, by path. With no words it labels all, the archive and the trash too.
+// Labels labels the records that Search would give, in no order. With no words it labels all, the archive and the trash too.
 func (v *Vault) Labels(words string) ([]Label, error) {
 	all, err := driver.Surveyed(v.driver, func(s *records.State) *records.Survey[records.Label] { return s.SurveyLabels(words) })
 	return lists.OrEmpty(lists.Map(all, func(l records.Label) Label { return Label(l) })), err

@@ -35,6 +35,7 @@ Options that have no figure were reasoned about, and not built.
 | Labels, ranking, 80 rows | 59 to 79 | 37 to 47 | 25 to 48 | 31 to 59 | 50 to 57 | 111 to 148 |
 
 So the whole list costs some 15 ms more, since it now reads each record's fields. Nothing else stands out from the noise.
+Labels were then no longer sorted by path before being ranked. In three more pairs of runs the whole list took 34 to 52, against 45 to 66, and less in each pair.
 
 In Chromium at 390 by 844, on the same machine, the page had 1,464 elements wherever the list stood. From a key to the next frame took 72 to 87 ms for one hit, and 127 to 203 for a full window.
 With the page's thread slowed fourfold that was 157 to 297, and 379 to 967, so drawing matters as much as searching. That thread's CPU time for one full window, in three runs of ten:
@@ -46,6 +47,16 @@ With the page's thread slowed fourfold that was 157 to 297, and 379 to 967, so d
 | Also icons that are cloned, and no inherited variable for the offset | 66 to 76 |
 
 The second change gained nothing that showed, and was measured a minute later, not in turn. A 60 Hz frame is 17 ms, so this is far from the limit: most of the rest is building rows that are out of sight.
+
+In the web app, where the search too runs in the browser, from a key or a jump of the scroll bar to the next frame (five tries each, before that last change to the labels, at a load of 60 to 110):
+
+| Records | One hit | A full window | A jump |
+|---|---|---|---|
+| 3,000 | 38 to 54 | 101 to 211 | 108 to 171 |
+| 30,000 | 109 to 241 | 202 to 417 | 208 to 409 |
+
+Each window reads every record again, so a hard flick through 30,000 shows blank rows for that long. Keeping the order between calls would end that, at the price of a copy of all names that each edit and lock must clear. It was not built.
+That trial also found [a lost dialog](bugs/a-long-import-on-a-phone-lost-its-preview.md).
 
 ## Wrong guesses
 

@@ -44,6 +44,6 @@ func (s *State) SurveyLabels(query string) *Survey[Label] {
 				label.SignsIn = slices.Contains(loginFields, w.Key[1:])
 			}
 		}
-		emit(label.Path, label)
+		emit("", label) // A list has an order of its own.
 	})
 }
