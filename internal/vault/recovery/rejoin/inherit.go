@@ -30,7 +30,7 @@ func (rj *Rejoiner) CanBequeath() error {
 func (rj *Rejoiner) Inherit(earlier View, commit func([]kv.Write) error) error {
 	old := earlier.rejoiner()
 	old.replica.Review()
-	rj.unread.SucceedKeys(old.unread.OwnLinkKeys(), old.ownLeases())
+	rj.unread.SucceedKeys(old.unread.OwnLinkKeys(), old.ownLeases(), old.unread.FormerStatements())
 	rj.places.InheritAbandoned(old.places, old.rollback.OwnDeposits())
 	rj.replica.KeepEarlierKeys(old.replica.OpeningKeys())
 	keys := old.InheritedKeys(old.replica.Secrets())
@@ -250,8 +250,8 @@ func (rj *Rejoiner) sealedCarriedEdits() (edits []carried.Entry, summarizers []f
 // ownLeases returns the FormerLeases of a successor in this folder. A change ends a lease, so no statement
 // under it shows more than this store has. But a store that was put back or copied has leapt past another's counters.
 func (rj *Rejoiner) ownLeases() map[format.DeviceID]uint64 {
-	leases := rj.unread.FormerLeases()
-	if !rj.local.IsRestored() && !rj.rollback.MetCopy() {
+	leases := rj.unread.FormerLeases(rj.replica.OpeningKeys())
+	if !rj.local.IsRestored() && !rj.rollback.MetCopy() && rj.replica.Secrets().BelongTo(rj.trust.Self().Identity) {
 		leases[rj.local.ID] = rj.rollback.DepositedUpTo()
 	}
 	return leases

@@ -1,7 +1,6 @@
 package unread
 
 import (
-	"maps"
 	"slices"
 
 	"keystead.example/keystead/internal/proto/crypt"
@@ -101,22 +100,4 @@ func (dp *Deposits) HasUnmet() bool {
 		}
 	}
 	return false
-}
-
-// SucceedKeys notes the link keys and the leases of the store whose folder this one has taken over.
-func (dp *Deposits) SucceedKeys(former []format.PublicKey, leases map[format.DeviceID]uint64) {
-	dp.state.FormerKeys, dp.state.FormerLeases = former, leases
-}
-
-// FormerLeases returns the counters up to which the folder holds all that its earlier identities and its peers had.
-// A sponsor that was itself paired while a peer slept cannot say which of that peer's slots are old news.
-func (dp *Deposits) FormerLeases() map[format.DeviceID]uint64 {
-	leases := map[format.DeviceID]uint64{}
-	maps.Copy(leases, dp.state.FormerLeases)
-	for _, p := range dp.peers.All() {
-		if len(p.Copies) == 0 && p.HasAllItNames() && dp.local.Graph.HoldsAll(p.Frontier) {
-			leases[p.ID] = max(leases[p.ID], p.Stated.Counter)
-		}
-	}
-	return leases
 }

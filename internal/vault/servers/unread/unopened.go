@@ -65,5 +65,5 @@ func (dp *Deposits) accountedFor(p *peers.Peer) (counter uint64) {
 	}
 	// Nobody echoes a statement of version 1. If its writer was this very folder, nobody ever will.
 	// The echoes also go with the keys of those who made them.
-	return max(counter, dp.state.FormerLeases[p.ID])
+	return max(counter, dp.formerCounter(p.ID))
 }

@@ -32,8 +32,10 @@ type StoredUnread struct {
 	Doubted int64 `cbor:"140,keyasint,omitempty"`
 	// FormerKeys are the link keys that the folder had before it was last paired again. The roster may not have them.
 	FormerKeys []format.PublicKey `cbor:"197,keyasint,omitempty"`
-	// FormerLeases are the counters up to which the folder held all that its identities and its peers had before it was paired again.
+	// FormerLeases are the counters up to which the folder held all that its identities had before it was paired again.
 	FormerLeases map[format.DeviceID]uint64 `cbor:"231,keyasint,omitempty"`
+	// FormerStatements are the last that the folder had heard from its peers by then. Their signatures have been checked.
+	FormerStatements map[format.DeviceID][]byte `cbor:"232,keyasint,omitempty"`
 }
 
 // New returns a replica's Deposits.
