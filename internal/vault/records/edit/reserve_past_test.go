@@ -106,3 +106,18 @@ func TestARestoreOfAnEarlierReleaseGetsItsReserves(t *testing.T) {
 	b.Want("site", "username", "me", "password", "third")
 	recordstest.Equal(t, "history", b.PasswordsInHistory(), []string{"third", "second", "first"})
 }
+
+func TestDiscardingAHeldReserveErasesIt(t *testing.T) {
+	a, b := recordstest.Pair(t)
+	a.Set("site", "password", "second")
+	a.Remove("site")
+	recordstest.Meet(a, b)
+	a.Restore("site")
+	b.Restore("site")
+	b.PurgeHistory("site")
+	recordstest.Meet(a, b)
+	recordstest.Equal(t, "held", recordstest.Texts(a.Held()), []string{"first"})
+	a.Discard(a.Held()...)
+	a.Want("site", "username", "me", "password", "second")
+	recordstest.Equal(t, "keeps it", a.Keeps("first"), false)
+}

@@ -18,6 +18,10 @@ func emptyTrashApart(t *testing.T, a, b *recordstest.Device) {
 	b.State = recordstest.Load(t, nil, emptied)
 	recordstest.Meet(a, b)
 	recordstest.Equal(t, "records on both", a.Paths(true), b.Paths(true))
+	recordstest.Equal(t, "held on both", a.Held(), b.Held())
+	for _, path := range a.Paths(true) {
+		recordstest.Equal(t, "history on both", recordstest.Texts(recordstest.Must(a.History(path))), recordstest.Texts(recordstest.Must(b.History(path))))
+	}
 }
 
 // restoreValues makes some values of a record's history current.

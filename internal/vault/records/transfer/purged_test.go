@@ -35,6 +35,7 @@ func TestAValueThatMayBePurgedOrNewIsKeptAsAConflict(t *testing.T) {
 		"a later item":       {item(10, "one"), item(20, "two")},
 		"only a later date":  {item(10, "one"), item(20, "one")},
 		"an earlier release": {old, item(20, "two")},
+		"and the same date":  {old, item(10, "one")}, // It did not note the format, which may have been a poorer one.
 	} {
 		t.Run(name, func(t *testing.T) {
 			d := purgedHere(t, files[0])
@@ -43,6 +44,9 @@ func TestAValueThatMayBePurgedOrNewIsKeptAsAConflict(t *testing.T) {
 			wantPasswords(d, "ours", files[1].Fields["password"])
 			recordstest.Equal(t, "the owner is told of the purge", named.AfterPurge, true)
 			recordstest.Equal(t, "saved again", wantOutcome(d, transfer.Duplicate, files[1]), "")
+			d.Set("bank", "password", "ours")
+			d.PurgeHistory("bank")
+			recordstest.Equal(t, "kept once it is purged again", d.Keeps(files[1].Fields["password"]), false)
 		})
 	}
 }

@@ -24,7 +24,7 @@ func TestARestoredDeviceAndANewcomerRefuseAKeepWithoutProof(t *testing.T) {
 		replicatest.Meet(restored, tablet)
 	}
 	nas.ShowsChain(tablet)
-	for _, d := range []*replicatest.Device{restored, tablet} {
+	for _, d := range []*replicatest.Device{laptop, restored, tablet} {
 		if nas.Send(d, keep); d.HasKept() || d.OpenFinding(findings.FalseKeep) == "" {
 			t.Errorf("the %s has stored the keep, or has no alarm", d.Self().Name)
 		}
