@@ -1218,7 +1218,11 @@ Each fault in that column was planted, and the check missed it before its mend. 
 ## A folder that is paired again may read its old slots
 
 The simulator's check `authentic` let a folder store a removed device's revision if that device was its own earlier keys, the revision was of a kind that bears on no membership, and the new keys were under a week old. That now also holds for the keys that the folder had before it was paired again.
-So it is **looser** by exactly what [that fix](bugs/a-rejoined-folder-does-not-read-its-old-slot.md) does. `replay`, `late-edit` and `hand-over` are unchanged, and still require that such an edit is held. This has had no second reader.
+So it is **looser** by exactly what [that fix](bugs/a-rejoined-folder-does-not-read-its-old-slot.md) does. `replay`, `late-edit` and `hand-over` are unchanged, and still require that such an edit is held.
+
+Another model read this. For a week it lets the folder store anything that its earlier keys have signed, also what a thief signs after it was paired again.
+[A rule that allows only earlier revisions](../lab/trials/the-checker-allows-only-revisions-from-before-a-rejoining.patch) passed the scenarios and 200 seeds, but is wrong: a thief who writes the slot before it is first read leaves what a restored folder would have, and the product holds that. So **the check stays looser**.
+Two scenarios now demand what it cannot: `a-rejoined-folder-holds-what-a-thief-left-first` and `a-rejoined-folder-takes-nothing-that-a-thief-leaves-later`.
 
 ## Further addresses in the tests of rebuilt records
 
@@ -1234,7 +1238,9 @@ That scenario stays. The planted bug now belongs to a twin that recovers from a 
 
 ## Imports after a purge, and a file's rules
 
-These have had no second reader. The last is in `internal/app/browser`, and the others in `internal/vault/records/transfer`.
+The last is in `internal/app/browser`, and the others in `internal/vault/records/transfer`.
+Another model read them, and finds the last three as strict or stricter. The first is weaker, and must be: its two wishes contradict each other, which is [the limit](bugs/an-import-cannot-tell-a-purged-password-from-a-new-one.md).
+It had also lost a case, an unchanged item that an earlier release had imported. That is back, and a second purge must now erase whatever the import has brought.
 
 | Test | Was | Is |
 |---|---|---|
@@ -1245,7 +1251,7 @@ These have had no second reader. The last is in `internal/app/browser`, and the 
 
 ## Keeps that carry proof
 
-These have had no second reader.
+Another model read these. The second row is as strict. The first had lost its control, a device that was never restored and refuses the keep; that is back.
 
 | Test | Change | Why |
 |---|---|---|
@@ -1254,7 +1260,8 @@ These have had no second reader.
 
 ## The page on a phone
 
-These have had no second reader. Each follows [a change of the page](page-on-a-phone.md), and none had failed for a fault.
+Each follows [a change of the page](page-on-a-phone.md), and none had failed for a fault.
+Another model read them without running a browser, and finds them as strict for what they had covered. No script calls `writeText` now. The editor of a bare note is new, and no test gives it mixed line ends.
 
 | Test | Change | Why |
 |---|---|---|
@@ -1266,7 +1273,7 @@ These have had no second reader. Each follows [a change of the page](page-on-a-p
 
 ## Dead mailboxes
 
-These have had no second reader.
+Another model read the first row. It allows the earlier try, as the fix means it to, and after that is as strict, with nine steps of the clock for three. The second has had no second reader.
 
 | Test | Change | Why |
 |---|---|---|

@@ -60,7 +60,9 @@ I blame the model for two of the open samples of the kind `trash`, and left it a
 
 ## Changed tests
 
-These have had no second reader.
+Another model read these, and planted four faults. The model of every command caught three: a restore that reserves no present value, an accepted reserve that becomes current, and one that is dropped.
+Two tests were looser than before. The fourth fault, a discard that leaves a held reserve on disk, failed nothing but one expected failure, by chance: `TestDiscardingAHeldReserveErasesIt` now catches it.
+And crossed restores had compared only paths between the two devices; they compare held values again, and the histories. The rest are as strict.
 
 | Change | Why it is as strict |
 |---|---|

@@ -12,7 +12,9 @@ Now a value is left out only if the item's date is no later than one at which an
 
 **The limit.** Import a row with password P, replace it, and purge the history. What is left must say nothing of P, or it would confirm a guess of it. So a second file with Q meets the same knowledge whether Q is P or not.
 The same holds for an item with a later date, which another field may have caused. The import keeps the data, and warns that a purged value may be back. To refuse instead, it would have to refuse every such value, new ones too.
-This argument has had no second reader.
+
+**Second reading.** A model that wrote none of this finds that it is a limit: two pasts, with P and with another password, leave the same bytes, and the import keeps both values, shows ours and warns.
+It tried one case that the argument had left out. A record that release 0.7.0 imported still shows the item's date, so an equal date might place the value. But that release noted no format, and a poorer one gives the same date without the field. So that is kept too.
 
 **Considered, and not built.** Asking the owner about each value: a script cannot answer, and the conflict asks the same question later.
 

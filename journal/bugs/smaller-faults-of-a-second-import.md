@@ -16,7 +16,7 @@ State: open
 - **A login was filled in while a conflict over its "never fill" rule was open.** A file's rule had no say until it was chosen. Now it can withhold a login at once, and still give it to no page.
   The price is that a login which the file narrows is not filled in there until the conflict is settled. Tests: `TestALoginIsWithheldUntilTheOwnerRefusesAFilesRule`, `TestAFilesRuleWithholdsALoginWhoseAddressWasEditedHere`.
 - **A file's password was offered in place of one that the owner had removed.** A file's value is now offered only beside one of ours. Test: `TestAFilesPasswordIsNotOfferedInPlaceOfARemovedOne`.
-- **A CSV row whose user name and password have both changed becomes a second record.** That is a limit, with no second reader yet: closing one account and opening another at that site gives the same file.
+- **A CSV row whose user name and password have both changed becomes a second record.** That is a limit, and a second reader, a model, agrees: closing one account and opening another at that site gives the same file, and to refuse it would be to refuse every second account.
   Both are kept, and the first is named as gone if another row shows which export this follows. Test: `TestARowWithANewNameAndPasswordIsAddedAndTheOldOneNamed`.
 
 The first three tests failed before their fixes.

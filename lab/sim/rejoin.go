@@ -36,7 +36,7 @@ func (d *device) rejoin(l *line) error {
 	old := env.Must(core.Open(n.config()))
 	l.model.NoteUnstoredSeals(n.Device, old)
 	old.Replica.Unlock(l.model.Keys[old.Replica.ID()].Author)
-	h := model.Homecoming{Heir: keys.Identity.ID(), Own: l.model.IdentitiesOf(old), Selves: n.Disk.Selves, Signed: len(l.model.Revisions)}
+	h := model.Homecoming{Heir: keys.Identity.ID(), Own: l.model.IdentitiesOf(old), Selves: n.Disk.Selves}
 	h.Barred = l.model.Barred(h.Own, d.Device)
 	if state, err := old.Replica.Records(); err == nil {
 		current, _ := model.Everything(state)

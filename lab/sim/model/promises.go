@@ -59,7 +59,7 @@ func (mo *Model) CheckVouched(d *Device, r *Revision, before *Holdings) {
 func (mo *Model) mayReadBack(d *Device, r *Revision, before *Holdings) bool {
 	inert := []format.Kind{format.Edit, format.Keys, format.Servers, format.Evidence, format.Checkpoint}
 	next := slices.Index(before.Selves, r.Author) + 1
-	rejoined := next == 0 && len(before.Selves) > 0 && mo.signedByEarlierStore(before.Selves[0], r)
+	rejoined := next == 0 && len(before.Selves) > 0 && slices.Contains(mo.EarlierSelves(before.Selves[0]), r.Author)
 	if !slices.Contains(inert, r.Kind) || next == 0 && !rejoined || next == len(before.Selves) {
 		return false
 	}

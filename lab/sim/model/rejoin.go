@@ -17,17 +17,16 @@ type Homecoming struct {
 	Own []format.DeviceID
 	// Selves are the keys that the earlier store has had.
 	Selves []format.DeviceID
-	// Signed is how many revisions there were by then.
-	Signed int
 }
 
-// signedByEarlierStore reports whether a revision is by keys that a device's folder had in a store before its own, and is
-// from before it was paired again. Any later one is a copy's or a thief's.
-func (mo *Model) signedByEarlierStore(heir format.DeviceID, r *Revision) bool {
-	return slices.ContainsFunc(mo.Homecomings, func(h Homecoming) bool {
-		return h.Heir == heir && len(h.Selves) > 0 &&
-			(slices.Contains(h.Selves, r.Author) && slices.Contains(mo.Revisions[:h.Signed], r) || mo.signedByEarlierStore(h.Selves[0], r))
-	})
+// EarlierSelves returns the keys that a device's folder had in the stores before its own.
+func (mo *Model) EarlierSelves(heir format.DeviceID) []format.DeviceID {
+	for _, h := range mo.Homecomings {
+		if h.Heir == heir && len(h.Selves) > 0 {
+			return slices.Concat(mo.EarlierSelves(h.Selves[0]), h.Selves)
+		}
+	}
+	return nil
 }
 
 // IdentitiesOf returns the devices that a store has been, and those of an earlier one that it has yet to hand over.

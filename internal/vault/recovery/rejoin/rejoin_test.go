@@ -3,6 +3,7 @@ package rejoin_test
 import (
 	"testing"
 
+	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/replica/replicatest"
@@ -65,4 +66,16 @@ func TestAnEarlierStoreCannotExplainAwayASleepersSlot(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownAnEarlierStoreCannotClaimAnothersLinkKey(t *testing.T) {
+	v, all := replicatest.NewVault(t, 3)
+	laptop, phone, sleeper := all[0], all[1], all[2]
+	sleeper.TakeNewKeys()
+	unheard := sleeper.Keys.Identity.LinkDH
+	phone.Unread.NoteFormerKeys([]format.PublicKey{unheard}) // The thief has seen it in a slot's head.
+	laptop.Removes(phone.ID())
+	again, _ := laptop.Invite("again")
+	v.OK(again.Rejoiner.Inherit(phone.Rejoiner, func(writes []kv.Write) error { again.Disk.Apply(writes...); return nil }))
+	knownbug.Shows(t, "an-earlier-store-claims-anothers-link-key", replicatest.WrongIf(again.Unread.WasOwnKey(unheard), "the sleeper's slot passes for the folder's own"))
 }
