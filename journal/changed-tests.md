@@ -1279,3 +1279,11 @@ Another model read the first row. It allows the earlier try, as the fix means it
 |---|---|---|
 | `outage-brings-no-outer-visits` | The one try of the outer mailboxes must be over by 75 s, and none may follow in the next 200 s. It had to come between 75 s and 195 s | That wait [broke the fifth promise](bugs/six-dead-mailboxes-cut-a-vault-off-for-minutes.md). `six-dead-mailboxes-and-no-relay` holds that the try is made |
 | `TestMailboxesAreBackSoonAfterAnOutage` | Its mailboxes open by datagram, within 6 s and not 20. One that takes a handshake must still rest | [The fix](bugs/mailboxes-are-back-late-after-an-outage.md) spares a crowd's handshakes |
+
+## Gateways
+
+This has had no second reader.
+
+| Test | Change | Why |
+|---|---|---|
+| `TestTheCapIsAnnouncedBehindAProxy` | It wants a ticket in the Welcome, where it wanted none | A client behind a proxy can now use one, [through a gateway](gateways.md) |

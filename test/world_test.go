@@ -72,7 +72,7 @@ func (w *world) serveWith(options servercmd.Options) wire.Server {
 // runServer runs a server that outwaits a busy disk when it stops.
 func (w *world) runServer(ctx context.Context, options servercmd.Options) error {
 	if n := w.network(); n != nil {
-		options.OpenPorts = n.ServerPorts
+		options.OpenPorts, options.Dial = n.ServerPorts, n.Dial
 	}
 	options.Mailbox.CloseWithin = time.Minute
 	return servercmd.Run(ctx, options)

@@ -62,6 +62,8 @@ func Stationary() []netip.Addr { return nil }
 
 // Hooks are the lab's handles on one device.
 type Hooks struct {
+	// CanDial, if set, says which servers the device can dial, as if it were a browser.
+	CanDial func(wire.Server) bool
 	// CheapKDF wraps new keys with a minimal Argon2id cost.
 	// It spares each unlocking 64 MiB; the time saved was not measured by itself. It is off because it makes
 	// a passphrase cheap to guess. Turn it on only for throwaway vaults. Nearest entry: journal/device-speed.md.

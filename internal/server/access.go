@@ -1,7 +1,6 @@
 package server
 
 import (
-	"crypto/sha256"
 	"net/netip"
 	"slices"
 
@@ -14,13 +13,8 @@ type Access struct {
 	Denied []netip.Prefix // addresses that get no service
 }
 
-// tokenID stands for a token. It is a hash, so that the time of a look-up says nothing about the tokens.
+// tokenID is a wire.TokenID.
 type tokenID = [8]byte
-
-func tokenIDOf(token string) tokenID {
-	sum := sha256.Sum256([]byte(token))
-	return tokenID(sum[:])
-}
 
 // rules is an Access in the form for looking things up. It is replaced, never changed.
 type rules struct {
@@ -32,7 +26,7 @@ type rules struct {
 func (a Access) rules() *rules {
 	r := &rules{tokens: map[tokenID]bool{}, denied: map[netip.Prefix]bool{}}
 	for _, token := range a.Tokens {
-		r.tokens[tokenIDOf(token)] = true
+		r.tokens[wire.TokenID(token)] = true
 	}
 	for _, p := range a.Denied {
 		if r.denied[p.Masked()] = true; !slices.Contains(r.lengths, p.Bits()) {

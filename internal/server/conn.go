@@ -9,6 +9,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server/booth"
+	"keystead.example/keystead/internal/server/gateway"
 )
 
 // link moves a connection's bytes. It passes what it reads to conn.receive,
@@ -30,7 +31,6 @@ type conn struct {
 	tls     *tls.Conn // for what the handshake has agreed
 	addr    netip.AddrPort
 	account *account // nil on loopback
-	proxied bool     // it gets no ticket, since datagrams do not pass a proxy
 	leaving bool     // it has made way for another; guarded by gate.mu
 	memory  atomic.Int64
 
@@ -49,6 +49,7 @@ type conn struct {
 	tlsBuffer int
 
 	askedEdition bool
+	passenger    *gateway.Client // nil until it has had a datagram forwarded
 
 	failed bool // a request was refused, so a later answer would pass for that one's. The serving goroutine's own
 
@@ -254,7 +255,9 @@ func (c *conn) ended() {
 		close(c.gone)
 	}
 	c.mu.Unlock()
-	c.keep(nil)
+	if c.keep(nil); c.passenger != nil {
+		c.server.gateway.Leave(c.passenger)
+	}
 	c.server.traffic.Cancel(c.payer(), reading{c})
 	c.memory.Add(-int64(c.tlsBuffer))
 	c.server.memory.Add(-int64(c.tlsBuffer))

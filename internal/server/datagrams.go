@@ -62,7 +62,7 @@ func (s *Server) ServeDatagrams(port udpport.Port, dir string) {
 		Random: bufio.NewReader(rand.Reader), Send: d.send, Admits: d.admits, Quota: s.welcome().Quota,
 		Connected: func(channel wire.Name) bool { return len(s.hub.list(channel)) > 0 },
 		Leases:    s.limits.Leases, AddrDatagramRate: s.limits.AddrDatagramRate, AddrByteRate: s.limits.AddrByteRate,
-		Traffic: s.traffic, Started: s.started, NearCap: s.nearCap, Behind: d.behind,
+		Traffic: s.traffic, Started: s.started, NearCap: s.nearCap, Behind: d.behind, IsGateway: s.isGateway,
 	}
 	if s.handler == nil {
 		d.reflector = reflector.New()
@@ -88,14 +88,21 @@ func (d *datagrams) send(to udpport.Addr, b []byte) {
 	if !d.server.countDatagram(len(b)) {
 		return
 	}
-	if d.run, d.runTo = append(d.run, b...), to; !d.answering || len(b) < datagram.MaxSize {
+	if d.run, d.runTo = append(d.run, b...), to; !d.answering || len(b) < fullSize(to) {
 		d.sendRun()
 	}
 }
 
+func fullSize(to udpport.Addr) int {
+	if to.Tag != (datagram.Tag{}) {
+		return datagram.TagOverhead + datagram.MaxSize
+	}
+	return datagram.MaxSize
+}
+
 func (d *datagrams) sendRun() {
 	if !d.shut {
-		d.port.SendRun(d.runTo, d.run, datagram.MaxSize)
+		d.port.SendRun(d.runTo, d.run, fullSize(d.runTo))
 	}
 	d.run = d.run[:0]
 }
@@ -116,7 +123,7 @@ func (d *datagrams) admits(p *datagram.Pass) bool {
 
 // ticket returns the one for c's Welcome, or nothing.
 func (c *conn) ticket() (ticket string) {
-	if d := c.server.datagrams.Load(); d != nil && !c.proxied {
+	if d := c.server.datagrams.Load(); d != nil {
 		if secret, ok := datagram.Export(new(c.tls.ConnectionState()), c.channel.name); ok {
 			d.locked(func() { ticket = d.booth.Issue(time.Now(), secret, c.channel.name, c.token, c.addr.Addr()) })
 		}

@@ -17,6 +17,7 @@ type gate struct {
 	mu        sync.Mutex
 	conns     map[*conn]struct{}
 	accounts  map[Source]*account
+	tunnels   atomic.Int64  // those of conns that hold a second descriptor
 	leaving   int           // those of conns that have made way for others
 	turnsPaid time.Duration // see idlest
 	// hedges counts the dials that can wait, until hedgesUntil. See sheds.
@@ -60,7 +61,7 @@ func (s *Server) admit(addr netip.AddrPort, newLink func(*conn) link) *conn {
 	g.mu.Lock()
 	a := g.accounts[source]
 	why := s.objection(addr.Addr(), a)
-	if why == nil && len(g.conns)-g.leaving >= s.limits.Conns {
+	if why == nil && len(g.conns)+int(g.tunnels.Load())-g.leaving >= s.limits.Conns {
 		weakest := g.weakest(a, g.accounts[source.Site()])
 		if weakest == nil {
 			weakest = s.idlest()

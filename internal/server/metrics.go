@@ -31,7 +31,7 @@ type metrics struct {
 	dropped struct{ noPeer, queue, memory, denied, busy prometheus.Counter }
 	refused struct {
 		accept, conns, memory, draining, version, token *cause
-		oldClient, denied, month, canWait               *cause
+		oldClient, denied, month, canWait, tunnel       *cause
 		addrConns, addrHandshakes, addrRate             *cause
 	}
 	closed struct {
@@ -113,7 +113,7 @@ func (m *metrics) register(s *Server, registry prometheus.Registerer, logger *sl
 		"accept_failed": &r.accept, "connections": &r.conns, "memory": &r.memory, "draining": &r.draining,
 		"version": &r.version, "token": &r.token, "address_connections": &r.addrConns,
 		"address_handshakes": &r.addrHandshakes, "address_rate": &r.addrRate, "device_needs_upgrade": &r.oldClient,
-		"denied": &r.denied, "monthly_cap": &r.month, "can_wait": &r.canWait,
+		"denied": &r.denied, "monthly_cap": &r.month, "can_wait": &r.canWait, "tunnel": &r.tunnel,
 	})
 	causes(byCause("closed_total", "Connections that the server ended."), "closed a connection", map[string]**cause{
 		"handshake_failed": &c.handshake, "handshake_timeout": &c.handshakeTimeout, "idle": &c.idle,

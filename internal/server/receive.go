@@ -109,7 +109,7 @@ func (c *conn) expects(t wire.Type) bool {
 	if c.channel == nil {
 		return t == wire.TypeHello
 	}
-	return t == wire.TypePacket || t == wire.TypePing || t.IsRequest() || t == wire.TypeAskEdition && !c.askedEdition
+	return t == wire.TypePacket || t == wire.TypePing || t == wire.TypeForward || t.IsRequest() || t == wire.TypeAskEdition && !c.askedEdition
 }
 
 // extend adds data to the unused input, in a buffer at most twice that size.
@@ -160,6 +160,8 @@ func (c *conn) handle(h wire.Header, frame []byte, b *batch) error {
 		c.hello(m, b)
 	case *wire.Packet:
 		c.forward(*m, b)
+	case *wire.Forward:
+		c.passOn(m, b)
 	case *wire.AskEdition:
 		c.handOn(m, b)
 	case *wire.Ping:
@@ -186,7 +188,7 @@ func (c *conn) hello(m *wire.Hello, b *batch) {
 		c.refuse(wire.RefusedVersion, why)
 		return
 	}
-	if c.token = tokenIDOf(m.Token); !s.rules.Load().admits(c.token) {
+	if c.token = wire.TokenID(m.Token); !s.rules.Load().admits(c.token) {
 		c.refuse(wire.RefusedToken, s.metrics.refused.token)
 		return
 	}

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +17,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/datagram"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/server/gateway"
 	"keystead.example/keystead/internal/server/monthly"
 	"keystead.example/keystead/internal/server/share"
 )
@@ -36,6 +38,8 @@ type Config struct {
 	Web *tls.Config
 	// Edition, if set, answers a request for the server list. It must not block.
 	Edition func(outline []byte) []byte
+	// IsGateway, if set, reports whether a listed gateway is at an address.
+	IsGateway func(netip.Addr) bool
 	// Intercept is called for each connection as it joins, and may return nil.
 	Intercept func(Client) Interceptor
 }
@@ -51,6 +55,8 @@ type Server struct {
 	month     *monthly.Meter
 	intercept func(Client) Interceptor
 	edition   func(outline []byte) []byte
+	isGateway func(netip.Addr) bool
+	gateway   *gateway.Gateway // nil unless the server is one
 	started   time.Time
 	log       *slog.Logger
 
@@ -81,15 +87,16 @@ func New(config Config) (*Server, error) {
 	limits := config.Limits.withDefaults()
 	s := &Server{
 		key: config.Key, tls: datagram.Offer(tlsConfig), handler: config.Handler, limits: limits, intercept: config.Intercept, started: time.Now(),
-		log:      cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		gate:     gate{conns: map[*conn]struct{}{}, accounts: map[Source]*account{}, empty: make(chan struct{})},
-		hub:      hub{channels: map[wire.Name]*channel{}},
-		traffic:  share.New(share.Config{Rate: limits.ByteRate, AddressRate: limits.AddrByteRate, Burst: byteBurst, Seed: rand.Uint64()}),
-		month:    config.Month,
-		edition:  config.Edition,
-		indebted: make(chan struct{}, 1),
-		checkIns: newTurns(turnsWithEdits),
-		fetches:  newTurns(maxFetches),
+		log:       cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		gate:      gate{conns: map[*conn]struct{}{}, accounts: map[Source]*account{}, empty: make(chan struct{})},
+		hub:       hub{channels: map[wire.Name]*channel{}},
+		traffic:   share.New(share.Config{Rate: limits.ByteRate, AddressRate: limits.AddrByteRate, Burst: byteBurst, Seed: rand.Uint64()}),
+		month:     config.Month,
+		edition:   config.Edition,
+		isGateway: config.IsGateway,
+		indebted:  make(chan struct{}, 1),
+		checkIns:  newTurns(turnsWithEdits),
+		fetches:   newTurns(maxFetches),
 	}
 	s.rules.Store(config.Access.rules())
 	s.draining, s.drain = context.WithCancel(context.Background())

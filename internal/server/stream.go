@@ -12,6 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"keystead.example/keystead/internal/proto/wire"
 )
 
 // stream is the link for any net.Conn: one goroutine that reads, and another
@@ -23,7 +25,8 @@ type stream struct {
 	stop    context.CancelFunc
 	ctx     context.Context // ends with the connection
 	resumed chan struct{}
-	flushes atomic.Int32 // calls of flush that the writer has yet to see to
+	flushes atomic.Int32                // calls of flush that the writer has yet to see to
+	tunnel  atomic.Pointer[wire.Tunnel] // if its WebSocket has asked for one
 	intake
 }
 
@@ -55,7 +58,7 @@ func (s *Server) serveStream(nc net.Conn) {
 	case s.web != nil:
 		go st.sort(nc)
 	default:
-		st.start(s.billed(nc), false)
+		st.start(s.billed(nc))
 	}
 }
 
@@ -68,11 +71,15 @@ func (s *Server) admitStream(addr netip.AddrPort) (st *stream) {
 	return st
 }
 
-func (st *stream) start(nc net.Conn, proxied bool) {
+func (st *stream) start(nc net.Conn) {
+	context.AfterFunc(st.ctx, func() { _ = nc.Close() })
+	if asked := st.tunnel.Load(); asked != nil {
+		go st.runTunnel(nc, asked)
+		return
+	}
 	st.Conn = nc
 	st.tls = tls.Server(st, st.conn.server.tls)
-	st.conn.tls, st.conn.proxied = st.tls, proxied
-	context.AfterFunc(st.ctx, func() { _ = nc.Close() })
+	st.conn.tls = st.tls
 	go func() {
 		if st.handshake() {
 			go st.read() // on a new stack, since the handshake has grown this one
@@ -166,7 +173,9 @@ func (st *stream) deliver(data []byte) bool {
 }
 
 func (st *stream) flush() {
-	if st.flushes.Add(1) == 1 {
+	if st.tunnel.Load() != nil { // All that is ever queued for one is a refusal, which it cannot carry.
+		st.stop()
+	} else if st.flushes.Add(1) == 1 {
 		go st.write()
 	}
 }

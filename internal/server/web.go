@@ -80,22 +80,22 @@ func (st *stream) sort(nc net.Conn) {
 		st.end()
 		return
 	}
-	inner, proxied, err := st.unwrap(st.conn.server.billed(nc))
+	inner, err := st.unwrap(st.conn.server.billed(nc))
 	if st.conn.endHandshake(place, err); err != nil {
 		st.end()
 		return
 	}
-	st.start(inner, proxied)
+	st.start(inner)
 }
 
-// unwrap returns the stream in which the pinned TLS runs, and whether that is a WebSocket.
-func (st *stream) unwrap(nc net.Conn) (_ net.Conn, webSocket bool, _ error) {
+// unwrap returns the stream in which the pinned TLS runs.
+func (st *stream) unwrap(nc net.Conn) (net.Conn, error) {
 	hello, err := firstRecord(nc)
 	if err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	if nc = (replayed{nc, io.MultiReader(bytes.NewReader(hello), nc)}); speaksOurs(hello) {
-		return nc, false, nil
+		return nc, nil
 	}
 	w, v := st.conn.server.web, &visit{nc, st, make(chan net.Conn, 1)}
 	select {
@@ -104,9 +104,9 @@ func (st *stream) unwrap(nc net.Conn) (_ net.Conn, webSocket bool, _ error) {
 	}
 	select {
 	case ws := <-v.upgraded:
-		return ws, true, nil
+		return ws, nil
 	case <-st.ctx.Done():
-		return nil, false, st.ctx.Err()
+		return nil, st.ctx.Err()
 	}
 }
 

@@ -36,7 +36,7 @@ func (s *Server) WebSocket(trusted []netip.Prefix) http.Handler {
 			return
 		}
 		if ws, err := st.upgrade(w, r); err == nil {
-			st.start(s.billed(ws), true)
+			st.start(s.billed(ws))
 		} else {
 			st.end()
 		}
@@ -50,6 +50,9 @@ func (st *stream) upgrade(w http.ResponseWriter, r *http.Request) (net.Conn, err
 	ws, err := websocket.Accept(m, r, &websocket.AcceptOptions{Subprotocols: []string{wire.ALPN}, InsecureSkipVerify: true})
 	if err != nil {
 		return nil, err
+	}
+	if tunnel, asked := wire.ParseTunnel(r.URL.Query()); asked {
+		st.tunnel.Store(&tunnel)
 	}
 	m.ResponseWriter = nil // or an idle connection would keep its request
 	return counted{websocket.NetConn(st.ctx, ws, websocket.MessageBinary), func(n int) { m.framing.Add(-int64(n)) }}, nil
@@ -76,12 +79,17 @@ func (m *meter) pay(read int) {
 		return
 	}
 	m.framing.Add(-excess)
-	if c := m.stream.conn; c.spend(int(excess) * framingCost) {
+	m.stream.pay(int(excess) * framingCost)
+}
+
+// pay counts a cost against the rates, and waits for them if need be.
+func (st *stream) pay(cost int) {
+	if c := st.conn; c.spend(cost) {
 		paid := make(signal)
 		c.awaitRates(paid)
 		select {
 		case <-paid:
-		case <-m.stream.ctx.Done():
+		case <-st.ctx.Done():
 			c.server.traffic.Cancel(c.payer(), paid)
 		}
 	}

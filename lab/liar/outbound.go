@@ -27,6 +27,8 @@ func (l *Liar) Outbound(now time.Time, c Conn, m wire.Message) []Delivery {
 	truth := []Delivery{{c, now, m}}
 	switch m := m.(type) {
 	case *wire.Packet, *wire.Changed, *wire.CheckedIn, *wire.Range, *wire.Uploaded:
+	case *wire.Forwarded:
+		return l.passBack(now, c, m)
 	case *wire.Refusal:
 		if m.Code != wire.RefusedFull { // the connection ends, so there is no later
 			return truth

@@ -19,7 +19,7 @@ func DefaultStorage() storage.Storage { return siteStorage() }
 
 // DefaultLinks reaches servers alone, by WebSocket, since a browser has no UDP.
 func DefaultLinks(config paths.Config) Links {
-	config.NoDiscovery, config.NoPunching, config.Listen, config.Peers, config.Tickets = true, true, "", nil, nil
+	config.NoDiscovery, config.NoPunching, config.Listen, config.Peers, config.NoUDP = true, true, "", nil, true
 	return paths.New(config)
 }
 

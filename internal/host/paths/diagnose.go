@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -134,6 +135,10 @@ func (m *Manager) checkServer(ctx context.Context, path wire.Path, said trouble,
 	defer cancel()
 	dialer := m.dialer
 	dialer.AsksTicket = m.takesDatagrams(path.Server)
+	m.mu.Lock()
+	listed := path.Server.Addr
+	path.Server = m.wayTo(path)
+	m.mu.Unlock()
 	conn, err := dialer.Connect(dialling, path.Server, path.Channel)
 	if err != nil {
 		check.Detail, check.Hint = said.explain(err).Error(), hint(err)
@@ -151,7 +156,9 @@ func (m *Manager) checkServer(ctx context.Context, path wire.Path, said trouble,
 	}
 	*datagrams = m.tryDatagrams(ctx, path, conn)
 	check.OK, check.Detail = true, fmt.Sprintf("answers in %v with the listed key", conn.RTT.Round(10*time.Microsecond))
-	if conn.Via != path.Server.Addr {
+	if relay, _, tunnelled := strings.Cut(conn.Via, "?"); tunnelled && path.Server.Addr != listed {
+		check.Detail += ", through " + relay
+	} else if conn.Via != listed {
 		check.Detail += ", at " + conn.Via
 	}
 	if conn.Proxied {

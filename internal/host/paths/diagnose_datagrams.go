@@ -26,7 +26,7 @@ const (
 // tryDatagrams sends a small Ping and a full one, under the ticket that a connection has brought.
 func (m *Manager) tryDatagrams(ctx context.Context, path wire.Path, conn *transport.Conn) passage {
 	ticket := conn.Ticket(path.Channel)
-	if ticket == nil {
+	if ticket == nil || !conn.IsDirect() {
 		return notOffered
 	}
 	socket, err := m.dialUDP(ctx, path.Server, conn.Addr())
@@ -70,17 +70,23 @@ func (m *Manager) checkDatagrams(trials []passage) []Check {
 	}
 	tried := count[nonePass] + count[smallPass] + count[allPass]
 	check := Check{Name: "datagrams", OK: true, Detail: fmt.Sprintf("%d of %d servers answer over UDP", count[allPass], tried+count[notOffered])}
+	fallback := "TCP is used"
+	m.mu.Lock()
+	if hasGateway(m.wants) {
+		fallback = "relays pass them on"
+	}
+	m.mu.Unlock()
 	switch {
 	case count[untried] == len(trials):
 		return nil
-	case m.config.Tickets == nil:
-		check.Detail = "turned off, so servers are reached over TCP"
+	case m.config.Tickets == nil || m.config.NoUDP:
+		check.Detail = "turned off, so " + fallback
 	case tried == 0:
 		check.Detail = "not used: the servers take none, or are reached through a proxy"
 	case count[smallPass] > 0:
 		check.Detail += fmt.Sprintf("; the way to %d loses those of %d bytes, so TCP is used, and a wake takes longer", count[smallPass], datagram.MaxSize)
 	case count[nonePass] > 0:
-		check.Detail += fmt.Sprintf("; a firewall here or there blocks it for %d, so TCP is used, and a wake takes longer", count[nonePass])
+		check.Detail += fmt.Sprintf("; a firewall here or there blocks it for %d, so %s, and a wake takes longer", count[nonePass], fallback)
 	}
 	return []Check{check}
 }

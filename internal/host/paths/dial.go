@@ -9,6 +9,7 @@ import (
 
 	"keystead.example/keystead/internal/host/transport"
 	"keystead.example/keystead/internal/parallel"
+	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/courier"
 )
 
@@ -21,9 +22,10 @@ func (r *route) dial(ctx context.Context) (*session, error) {
 	r.dialled, r.abandon = time.Now(), cancel
 	dialer := transport.Dialer{Dial: m.config.Dial, Chosen: m.config.Proxy, Pace: r.connect, Failures: r.retry.failures, Patient: r.served, AsksTicket: m.courier.WantsTicket(r.path)}
 	dialer.CanWait = m.courier.Dialling(r.path)
+	server := m.wayTo(r.path)
 	m.mu.Unlock()
 
-	conn, err := r.open(attempt, dialer)
+	conn, err := r.open(attempt, dialer, server)
 	if err != nil {
 		return nil, err
 	}
@@ -43,13 +45,13 @@ func (r *route) dial(ctx context.Context) (*session, error) {
 
 // open makes the connection and checks the server's key. If that is late it reports the
 // path down, so that another stands in for it, and goes on waiting.
-func (r *route) open(ctx context.Context, dialer transport.Dialer) (conn *transport.Conn, err error) {
+func (r *route) open(ctx context.Context, dialer transport.Dialer, server wire.Server) (conn *transport.Conn, err error) {
 	// The handshake needs a large stack, which the route's long-lived goroutine would keep.
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
 		parallel.GrowStack()
-		conn, err = dialer.Open(ctx, r.path.Server)
+		conn, err = dialer.Open(ctx, server)
 	}()
 	// A moment more lets a connection that times out at LateDial say so itself.
 	late := time.NewTimer(LateDial + firstBackoff)

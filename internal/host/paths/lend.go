@@ -19,7 +19,7 @@ type lending struct {
 // lend gives hole punching a relay's connection while peers listen there. Its offers would make those with a lease dial. It needs m.mu.
 func (m *Manager) lend(l *line) {
 	var relay *direct.Relay
-	if r := m.routes[l.Path]; r != nil && r.session != nil && l.Path.Role == wire.Relay && l.Use != courier.Watch {
+	if r := m.routes[l.Path]; r != nil && r.session != nil && l.Path.Role == wire.Relay && l.Use != courier.Watch && l.Use != courier.Gateway {
 		relay = r.relay
 	}
 	if relay == l.lent {
@@ -52,7 +52,7 @@ func (m *Manager) lendMailbox(needed bool) {
 // firstMailbox returns the first that is up, or nil. One that takes no datagrams may be behind a proxy, which no link must go round. It needs m.mu.
 func (m *Manager) firstMailbox() *line {
 	for _, w := range m.wants {
-		if l := m.lines[w.Path]; w.Path.Role == wire.Mailbox && w.Use != courier.Plain && l.up {
+		if l := m.lines[w.Path]; w.Path.Role == wire.Mailbox && w.Use != courier.Plain && !w.NoUDP && l.up {
 			return l
 		}
 	}

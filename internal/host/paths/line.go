@@ -15,9 +15,10 @@ import (
 // The courier decides which of the two is used.
 type line struct {
 	courier.Want
-	wanted bool // or else it has only events left
-	socket *udpSocket
-	lent   *direct.Relay
+	wanted  bool // or else it has only events left
+	socket  *udpSocket
+	lent    *direct.Relay
+	tunnels int // that have been dialled for it
 
 	up         bool
 	err        error // why it is down
@@ -47,11 +48,9 @@ func (m *Manager) Keep(wants []courier.Want) {
 	for _, l := range m.lines {
 		l.wanted = false
 	}
+	m.narrow(wants)
 	for i := range wants {
 		w := &wants[i]
-		if !m.takesDatagrams(w.Path.Server) {
-			w.Use = courier.Plain
-		}
 		l := cmp.Or(m.lines[w.Path], new(line))
 		l.Want, l.wanted, m.lines[w.Path] = *w, true, l
 		m.lend(l)
@@ -215,7 +214,7 @@ func (m *Manager) roleUp(role wire.Role) bool {
 
 func (m *Manager) anyLine(pass func(*line) bool) bool {
 	for _, l := range m.lines {
-		if pass(l) {
+		if l.Use != courier.Gateway && pass(l) {
 			return true
 		}
 	}

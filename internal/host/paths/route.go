@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net/netip"
 	"strings"
 	"time"
 
@@ -118,8 +119,10 @@ func (r *route) serve(ctx context.Context, s *session) error {
 	r.report(func(c *courier.Courier, l *line) {
 		r.relay = relay
 		m.lend(l)
-		addr := s.conn.Addr()
-		if pass := m.passes.Find(r.path); pass != nil && !s.conn.IsDirect() {
+		var addr netip.AddrPort
+		if s.conn.IsDirect() {
+			addr = s.conn.Addr()
+		} else if pass := m.passes.Find(r.path); pass != nil {
 			addr = pass.Addr // Datagrams still go to the server itself.
 		}
 		c.Welcomed(r.path, s.conn.Welcome, ticket, addr)

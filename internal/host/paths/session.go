@@ -126,7 +126,7 @@ func (s *session) receive(ctx context.Context, deliver func(wire.Message)) error
 				farewell = &transport.RefusedError{Refusal: *message}
 			}
 			deliver(message)
-		case *wire.Packet, *wire.CheckedIn, *wire.Changed, *wire.Range, *wire.Uploaded:
+		case *wire.Packet, *wire.CheckedIn, *wire.Changed, *wire.Range, *wire.Uploaded, *wire.Forwarded:
 			deliver(message)
 		default:
 			s.fail(fmt.Errorf("%w: unexpected %T", wire.ErrMalformed, message))

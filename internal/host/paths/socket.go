@@ -37,7 +37,7 @@ type udpSocket struct {
 
 // takesDatagrams reports whether the settings allow them for a server. They would go round a proxy.
 func (m *Manager) takesDatagrams(server wire.Server) bool {
-	return m.config.Tickets != nil && (m.config.Dial == nil || m.config.DialUDP != nil) && m.dialer.ReachesDirectly(server)
+	return m.config.Tickets != nil && !m.config.NoUDP && (m.config.Dial == nil || m.config.DialUDP != nil) && m.dialer.ReachesDirectly(server)
 }
 
 func (m *Manager) dialUDP(ctx context.Context, server wire.Server, addr netip.AddrPort) (net.Conn, error) {

@@ -229,7 +229,7 @@ type Marks interface {
 	// Read returns the mark with a name, or a zero one.
 	Read(name format.DeviceID) kv.Mark
 	Write(name format.DeviceID, mark kv.Mark) error
-	// Tickets returns the cache with a name, which reads as empty under any other key. It is nil where none is kept.
+	// Tickets returns the cache with a name, which reads as empty under any other key.
 	Tickets(name format.DeviceID, key crypt.Secret) Tickets
 }
 

@@ -170,7 +170,6 @@ func (d Dialer) openAt(ctx context.Context, addr string, key wire.Key) (*Conn, e
 	if err != nil {
 		return nil, &Error{StageProxy, err}
 	}
-	d.AsksTicket = d.AsksTicket && wsURL == nil && proxy == nil // The socket's other end takes no datagrams.
 	stage, first := StageTCP, target
 	if proxy != nil {
 		stage, first = StageProxy, hostPort(proxy)

@@ -25,6 +25,7 @@ const (
 type Addr struct {
 	Remote netip.AddrPort // never IPv4 in IPv6's form, and with no zone
 	Local  netip.Addr     // with the zone of a link-local Remote
+	Tag    [12]byte       // of the flow, if Remote is a gateway. A port neither sets nor reads it
 }
 
 // Reader is given what arrives, on one goroutine.
@@ -72,7 +73,7 @@ func (p plain) Serve(r Reader) {
 			continue
 		}
 		remote := netip.AddrPortFrom(from.Addr().Unmap().WithZone(""), from.Port())
-		r.Take(Addr{remote, asked(control[:controlSize]).WithZone(from.Addr().Zone())}, b[:n])
+		r.Take(Addr{Remote: remote, Local: asked(control[:controlSize]).WithZone(from.Addr().Zone())}, b[:n])
 		r.EndTurn()
 	}
 }

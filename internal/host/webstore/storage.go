@@ -11,7 +11,6 @@ import (
 
 	"keystead.example/keystead/internal/host/storage"
 	"keystead.example/keystead/internal/host/storage/checksum"
-	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/kv"
 )
@@ -120,6 +119,3 @@ func (m marks) Write(name format.DeviceID, mark kv.Mark) error {
 	}
 	return m.db.Apply(Change{Put: []Entry{{m.prefix + name.String(), stored}}, Lazy: true})
 }
-
-// Tickets keeps none, since a browser sends no datagrams.
-func (marks) Tickets(format.DeviceID, crypt.Secret) storage.Tickets { return nil }

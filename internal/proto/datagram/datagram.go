@@ -50,6 +50,8 @@ const (
 	TypeDown
 	TypeReset
 	TypeRefused
+	TypeFromGateway
+	TypeToGateway
 )
 
 // TypeOf returns a datagram's type, or 0 if it is empty or too large.

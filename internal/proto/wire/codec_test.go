@@ -52,6 +52,9 @@ func examples() map[string]Message {
 		"uploaded-full": &Uploaded{Extent{part, 8192}, LimitQuota},
 		"fetch-range":   &FetchRange{slotID, part, 8192, 16384},
 		"ask-edition":   &AskEdition{[]byte{1, 2, 3, 4, 5, 6}},
+		"forward":       &Forward{5, Target{Mailbox, [8]byte{1, 2, 3, 4, 5, 6, 7, 8}}, []byte{0x33, 9}},
+		"forwarded":     &Forwarded{5, []byte{0x34, 9}},
+		"not-forwarded": &Forwarded{Flow: MaxFlows - 1},
 		"edition":       &Edition{[]byte{0, 0, 1, 0}},
 		"range":         &Range{slotID, part, 8192, 8196, []byte("data")},
 	}

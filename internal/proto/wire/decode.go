@@ -87,6 +87,10 @@ func (d *decoder) message(t Type) Message {
 		return &AskEdition{d.bytes(MaxOutline)}
 	case TypeEdition:
 		return &Edition{d.bytes(MaxData)}
+	case TypeForward:
+		return &Forward{uint8(d.uint(MaxFlows - 1)), Target{Role(d.byte()), d.id()}, d.take(len(d.rest))}
+	case TypeForwarded:
+		return &Forwarded{uint8(d.uint(MaxFlows - 1)), d.take(len(d.rest))}
 	case TypeChanged:
 		return &Changed{d.position()}
 	case TypeRange:

@@ -119,6 +119,16 @@ func (e *encoder) body(m Message) Type {
 	case *Edition:
 		e.bytes(m.Data)
 		return TypeEdition
+	case *Forward:
+		e.byte(m.Flow)
+		e.byte(byte(m.To.Role))
+		e.raw(m.To.ID[:])
+		e.raw(m.Data)
+		return TypeForward
+	case *Forwarded:
+		e.byte(m.Flow)
+		e.raw(m.Data)
+		return TypeForwarded
 	}
 	panic("wire: not a message")
 }

@@ -28,6 +28,8 @@ const (
 	TypeRange
 	TypeAskEdition
 	TypeEdition
+	TypeForward
+	TypeForwarded
 )
 
 // IsRequest reports whether frames of this type ask a mailbox for an answer.
@@ -67,6 +69,8 @@ var maxBody = [...]int{
 	TypeChanged:    18,
 	TypeAskEdition: MaxOutline + 8,
 	TypeEdition:    MaxData + 8,
+	TypeForward:    10 + MaxForward,
+	TypeForwarded:  1 + MaxForward,
 }
 
 // Header is the start of a frame.

@@ -22,7 +22,7 @@ const (
 // Addr is both ends of a datagram.
 type Addr = udpport.Addr
 
-// Config sets up a Booth. All but Quota, NearCap, Behind, Connected and Traffic is required.
+// Config sets up a Booth. All but Quota, NearCap, Behind, Connected, IsGateway and Traffic is required.
 type Config struct {
 	Random  io.Reader
 	Send    func(to Addr, b []byte)   // must not keep b, or call the Booth
@@ -33,6 +33,9 @@ type Config struct {
 	Behind func() bool
 	// Connected reports whether a channel has a connection. Without it nobody is told that he is alone.
 	Connected func(wire.Name) bool
+
+	// IsGateway reports whether a listed gateway is at an address.
+	IsGateway func(netip.Addr) bool
 
 	Leases           int   // the most at once
 	AddrDatagramRate int   // datagrams a second, from and to one address
@@ -67,8 +70,9 @@ type Booth struct {
 	repeats [len(repeatAfter)][]repeat
 	sweepAt time.Duration
 
-	pass datagram.Pass // of the request at hand
-	buf  [datagram.MaxSize]byte
+	pass   datagram.Pass // of the request at hand
+	buf    [datagram.MaxSize]byte
+	tagged [datagram.TagOverhead + datagram.MaxSize]byte
 }
 
 // New returns a Booth, which needs SetKeys before any other call.
@@ -117,7 +121,7 @@ func idOf(device uint64) uint32 { return uint32(device) | FirstID }
 type Request struct {
 	Member
 	Message wire.Message
-	// Payer is the address whose allowances a write uses: the source if that is proved, or else that of the ticket's handshake.
+	// Payer is the address whose allowances a write uses: the source if that is proved and no gateway, or else that of the ticket's handshake.
 	Payer netip.Addr
 	// Answered is set for a Packet that came with an ask. Any other Request needs Answer or Busy.
 	Answered bool
@@ -130,6 +134,9 @@ type Request struct {
 // Take acts on a datagram, which it does not keep. If that completes a request, it fills in r and returns true.
 func (b *Booth) Take(now time.Time, from Addr, data []byte, r *Request) bool {
 	b.setClock(now)
+	if tag, inner, ok := datagram.CutTag(datagram.TypeFromGateway, data); ok {
+		from.Tag, data = tag, inner
+	}
 	switch {
 	case datagram.IsRequest(data):
 		return b.request(now, from, data, r)
@@ -189,7 +196,7 @@ func (b *Booth) request(now time.Time, from Addr, data []byte, r *Request) bool 
 		Alone:   b.config.Connected != nil && b.OnlyLease(l.member()) && !b.config.Connected(pass.Channel),
 		Version: l.version, // from before the box is read, so that no deposit falls between the two
 	}}
-	if !proved {
+	if !proved || tagged(from) {
 		r.Payer = pass.Origin.Addr()
 	}
 	return true
@@ -215,7 +222,9 @@ func (b *Booth) turnAway(to Addr, answer []byte, count *uint64) bool {
 
 func (b *Booth) send(to party, data []byte) {
 	b.Counts.Sent++
-	b.charge(to, len(data))
+	if b.charge(to, len(data)); tagged(to.Addr) {
+		data = datagram.AppendTagged(b.tagged[:0], datagram.TypeToGateway, to.Tag, data)
+	}
 	b.config.Send(to.Addr, data)
 }
 
@@ -229,7 +238,7 @@ func (b *Booth) Answer(r *Request, m wire.Message) {
 	if !r.reply.Unproved {
 		return
 	}
-	if l := b.leases.at(r.from.Remote); l != nil && l.serial == r.serial {
+	if l := b.leases.at(r.from); l != nil && l.serial == r.serial {
 		l.allowance = uint16(max(r.reply.Credit-spent, 0))
 	}
 }

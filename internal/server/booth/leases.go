@@ -38,7 +38,7 @@ func (b *Booth) live(l *lease) bool {
 
 // grant gives a device a lease with a new key, in place of any that it had, or returns nil if there is no room.
 func (b *Booth) grant(pass *datagram.Pass, from Addr, proved bool) *lease {
-	l := b.leases.at(from.Remote)
+	l := b.leases.at(from)
 	if l != nil && l.device != pass.Device {
 		if b.live(l) && l.proved && !proved {
 			return nil // or a forged source could end another's lease
@@ -47,11 +47,11 @@ func (b *Booth) grant(pass *datagram.Pass, from Addr, proved bool) *lease {
 		l = nil
 	}
 	if l == nil {
-		version, ok := b.makeRoom(pass)
+		version, ok := b.makeRoom(pass, from)
 		if !ok {
 			return nil
 		}
-		l = b.leases.add(pass.Channel, from.Remote)
+		l = b.leases.add(pass.Channel, from)
 		l.device, l.version = pass.Device, version
 	}
 	b.serial++
@@ -66,7 +66,7 @@ func (b *Booth) grant(pass *datagram.Pass, from Addr, proved bool) *lease {
 
 // makeRoom removes what must go for a device's lease at a new address, and returns that lease's first version.
 // A device's count goes on, since it may have missed a notice that the answer which it uses does not show.
-func (b *Booth) makeRoom(pass *datagram.Pass) (datagram.Version, bool) {
+func (b *Booth) makeRoom(pass *datagram.Pass, from Addr) (datagram.Version, bool) {
 	var quietest *lease
 	members := 0
 	for l := range b.leases.in(pass.Channel) {
@@ -82,11 +82,11 @@ func (b *Booth) makeRoom(pass *datagram.Pass) (datagram.Version, bool) {
 	}
 	if members >= wire.MaxSlots {
 		b.end(quietest)
-	} else if b.leases.count >= b.config.Leases {
+	} else if !b.hasRoomFor(from) {
 		b.takeFromLargest()
 	}
 	random := b.random()
-	return datagram.Version{Box: uint16(random), Packets: uint16(random >> 16)}, b.leases.count < b.config.Leases
+	return datagram.Version{Box: uint16(random), Packets: uint16(random >> 16)}, b.hasRoomFor(from)
 }
 
 // takeFromLargest ends a lease of the site that holds the most, if that is a quarter of a sample. A device without a lease
@@ -116,7 +116,7 @@ func (b *Booth) listens(l *lease) {
 
 func (b *Booth) up(from Addr, data []byte, r *Request) bool {
 	var (
-		l            = b.leases.at(from.Remote)
+		l            = b.leases.at(from)
 		up           datagram.Down
 		opens, fresh bool
 	)

@@ -41,14 +41,14 @@ func (p party) payer() share.Payer {
 // rates holds each address to its datagrams a second, which its vaults share. What is not proved counts
 // apart, so that forged sources cannot use up the rate of an address's true holder.
 type rates struct {
-	proved *share.Ledger
+	proved, gateways *share.Ledger
 	// unproved holds, by a keyed hash of an address, when its traffic so far is paid off. Forged sources cannot make it grow.
 	unproved *[1 << unprovedBits]time.Duration // nil until it is needed
 	seed     uint64
 }
 
 func newRates(seed uint64) rates {
-	return rates{proved: share.New(share.Config{AddressRate: int64(time.Second / unit), Burst: burst, Seed: seed}), seed: seed | 1}
+	return rates{proved: share.New(share.Config{AddressRate: int64(time.Second / unit), Burst: burst, Seed: seed}), gateways: newGatewayRates(seed), seed: seed | 1}
 }
 
 func (r *rates) paidAt(unproved netip.Addr) *time.Duration {
@@ -60,7 +60,8 @@ func (r *rates) paidAt(unproved netip.Addr) *time.Duration {
 
 func (b *Booth) overRate(p party) (over bool) {
 	if addr := p.Remote.Addr(); p.proved {
-		over = b.rates.proved.Refuses(b.now, p.payer())
+		ledger, payer := b.account(p)
+		over = ledger.Refuses(b.now, payer)
 	} else if !addr.IsLoopback() {
 		over = *b.rates.paidAt(addr)-b.now >= burst
 	}
@@ -93,7 +94,8 @@ func (b *Booth) timeFor(bytes int) time.Duration {
 func (b *Booth) spend(p party, bytes int, taken time.Duration) {
 	b.config.Traffic.Spend(b.trafficClock(), p.payer(), bytes)
 	if addr := p.Remote.Addr(); p.proved {
-		b.rates.proved.Spend(b.now, p.payer(), int(taken/unit))
+		ledger, payer := b.account(p)
+		ledger.Spend(b.now, payer, int(taken/unit))
 	} else if !addr.IsLoopback() {
 		paidAt := b.rates.paidAt(addr)
 		*paidAt = max(*paidAt, b.now) + taken

@@ -29,6 +29,7 @@ type lease struct {
 	proved        bool
 	dialing       bool // a Dial is being repeated
 	laden         bool // it has just been sent a Packet that is more than a token
+	tagged        bool // it has an entry in leases.tags
 }
 
 func (l *lease) member() Member { return Member{l.channel, idOf(l.device)} }
@@ -56,12 +57,13 @@ type leases struct {
 	chains      [2]map[uint32]place
 	seed        maphash.Seed
 	swept       place
-	locals      []netip.Addr // the server's own addresses
+	tags        map[place]datagram.Tag // apart, since most leases have none
+	locals      []netip.Addr           // the server's own addresses
 	localPlaces map[netip.Addr]uint16
 }
 
 func newLeases() leases {
-	return leases{chains: [2]map[uint32]place{{}, {}}, seed: maphash.MakeSeed(), locals: []netip.Addr{{}}, localPlaces: map[netip.Addr]uint16{{}: 0}}
+	return leases{chains: [2]map[uint32]place{{}, {}}, seed: maphash.MakeSeed(), tags: map[place]datagram.Tag{}, locals: []netip.Addr{{}}, localPlaces: map[netip.Addr]uint16{{}: 0}}
 }
 
 func (t *leases) get(p place) *lease {
@@ -71,18 +73,32 @@ func (t *leases) get(p place) *lease {
 	return &t.pages[(p-1)/pageSize][(p-1)%pageSize]
 }
 
-func (t *leases) hashRemote(e endpoint) uint32    { return uint32(maphash.Comparable(t.seed, e)) }
+func (t *leases) hashRemote(e endpoint, tag datagram.Tag) uint32 {
+	type flow struct {
+		endpoint
+		tag datagram.Tag
+	}
+	return uint32(maphash.Comparable(t.seed, flow{e, tag}))
+}
+
+func (t *leases) tag(l *lease) (tag datagram.Tag) {
+	if l.tagged {
+		tag = t.tags[l.place]
+	}
+	return tag
+}
+
 func (t *leases) hashChannel(c *wire.Name) uint32 { return uint32(maphash.Bytes(t.seed, c[:])) }
 
 func (t *leases) hashes(l *lease) [2]uint32 {
-	return [2]uint32{byRemote: t.hashRemote(l.remote), byChannel: t.hashChannel(&l.channel)}
+	return [2]uint32{byRemote: t.hashRemote(l.remote, t.tag(l)), byChannel: t.hashChannel(&l.channel)}
 }
 
-// at returns the lease at an address and port, or nil.
-func (t *leases) at(remote netip.AddrPort) *lease {
-	e := endpointOf(remote)
-	l := t.get(t.chains[byRemote][t.hashRemote(e)])
-	for l != nil && l.remote != e {
+// at returns the lease at an address, port and tag, or nil.
+func (t *leases) at(from Addr) *lease {
+	e := endpointOf(from.Remote)
+	l := t.get(t.chains[byRemote][t.hashRemote(e, from.Tag)])
+	for l != nil && (l.remote != e || t.tag(l) != from.Tag) {
 		l = t.get(l.next[byRemote])
 	}
 	return l
@@ -98,7 +114,7 @@ func (t *leases) in(channel wire.Name) iter.Seq[*lease] {
 	}
 }
 
-func (t *leases) add(channel wire.Name, remote netip.AddrPort) *lease {
+func (t *leases) add(channel wire.Name, from Addr) *lease {
 	p := t.free
 	if p != 0 {
 		t.free = t.get(p).next[0]
@@ -110,7 +126,9 @@ func (t *leases) add(channel wire.Name, remote netip.AddrPort) *lease {
 		p = t.used
 	}
 	l := t.get(p)
-	*l = lease{channel: channel, remote: endpointOf(remote), place: p}
+	if *l = (lease{channel: channel, remote: endpointOf(from.Remote), place: p, tagged: tagged(from)}); l.tagged {
+		t.tags[p] = from.Tag
+	}
 	for i, hash := range t.hashes(l) {
 		l.next[i], t.chains[i][hash] = t.chains[i][hash], p
 	}
@@ -132,6 +150,7 @@ func (t *leases) remove(l *lease) {
 			delete(t.chains[i], hash)
 		}
 	}
+	delete(t.tags, l.place)
 	*l, t.free = lease{next: [2]place{t.free}}, l.place
 	t.count--
 }
@@ -147,5 +166,5 @@ func (t *leases) setLocal(l *lease, addr netip.Addr) {
 }
 
 func (t *leases) addr(l *lease) Addr {
-	return Addr{Remote: netip.AddrPortFrom(netip.AddrFrom16(l.remote.addr).Unmap(), l.remote.port), Local: t.locals[l.local]}
+	return Addr{Remote: netip.AddrPortFrom(netip.AddrFrom16(l.remote.addr).Unmap(), l.remote.port), Local: t.locals[l.local], Tag: t.tag(l)}
 }

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -38,6 +39,9 @@ type Copy struct {
 	log       *slog.Logger
 	latest    atomic.Pointer[edition]
 	validator string
+
+	mu       sync.Mutex
+	watchers []chan struct{}
 }
 
 type edition struct {
@@ -97,7 +101,24 @@ func (c *Copy) take(list *serverlist.List) error {
 		e.offer = list.Offer()
 	}
 	c.latest.Store(e)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, w := range c.watchers {
+		if len(w) == 0 {
+			w <- struct{}{}
+		}
+	}
 	return nil
+}
+
+// Watch returns a channel that is ready at first, and after each new edition.
+func (c *Copy) Watch() <-chan struct{} {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	w := make(chan struct{}, 1)
+	w <- struct{}{}
+	c.watchers = append(c.watchers, w)
+	return w
 }
 
 // Follow fetches editions until ctx ends.

@@ -90,7 +90,7 @@ func TestTheCapIsAnnouncedBehindAProxy(t *testing.T) {
 	s.entry.Addr = "ws://" + proxy.Listener.Addr().String()
 	c := must(transport.Dialer{AsksTicket: true}.Connect(t.Context(), s.entry, wire.Name{1}))
 	defer c.Close()
-	if !c.Welcome.NearCap || c.Welcome.Ticket != "" {
+	if !c.Welcome.NearCap || c.Ticket(wire.Name{1}) == nil {
 		t.Errorf("its Welcome is %+v", c.Welcome)
 	}
 }

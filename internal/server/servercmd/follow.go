@@ -33,5 +33,8 @@ func (o *Options) listing(s wire.Server) serverlist.Listing {
 	if o.Follow != "" {
 		e.Can = append(e.Can, serverlist.Editions)
 	}
+	if o.isGateway() {
+		e.Can = append(e.Can, serverlist.Gateway)
+	}
 	return e
 }

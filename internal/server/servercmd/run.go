@@ -25,11 +25,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keystead.example/keystead/internal/host/certificate"
+	"keystead.example/keystead/internal/host/transport"
 	"keystead.example/keystead/internal/host/udpport"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/release"
 	"keystead.example/keystead/internal/server"
+	"keystead.example/keystead/internal/server/gateway"
+	"keystead.example/keystead/internal/server/listcopy"
 	"keystead.example/keystead/internal/server/mailbox"
 	"keystead.example/keystead/internal/server/monthly"
 )
@@ -51,6 +54,12 @@ type Options struct {
 	Operator  string
 	// Follow is the address of the list that the server is on, as URL#KEY, if it is to hand on editions.
 	Follow string
+	// NoGateway keeps a relay that follows a list from forwarding for devices without UDP, which spares it their traffic with
+	// other servers. It is off because mailboxes then need a connection for each. Turn it on where traffic is dear. See journal/gateways.md.
+	NoGateway bool
+	// GatewayAllow lets a gateway send to ranges that are not public. It is empty because whoever is on the list could otherwise
+	// aim the relay at its own network. Name the range of a private list's servers. See journal/gateways.md.
+	GatewayAllow []netip.Prefix
 	// TCPOnly opens no UDP port, and so gives out no tickets. That spares each device its tries, and their 0.3 s
 	// or more, where a firewall drops UDP. It is off because each device then needs a connection, at some forty
 	// times the memory of a lease. Turn it on behind such a firewall. See journal/datagrams.md.
@@ -82,6 +91,7 @@ type Options struct {
 	WrapHandler func(server.Handler, ed25519.PrivateKey) server.Handler
 	Intercept   func(server.Client) server.Interceptor
 	OpenPorts   func(addr string, tcpOnly bool) (net.Listener, udpport.Port, error) // for Listen, in place of the system's
+	Dial        transport.DialFunc                                                  // with OpenPorts, for a gateway
 
 	access  *accessWatch          // Access, if it has been read already
 	month   *monthly.Meter        // for MonthlyCap, if it is open already
@@ -121,13 +131,16 @@ func Run(ctx context.Context, o Options) (err error) {
 	registry := newRegistry()
 	metrics := o.pair.registerer(o.Role, registry)
 	config := server.Config{Key: key, Access: o.access.inForce, Limits: o.Limits, Month: o.month, Logger: o.Logger, Metrics: metrics, Intercept: o.Intercept}
+	var list *listcopy.Copy
 	if o.Follow != "" {
-		list, stop, err := o.followList(ctx)
-		if err != nil {
+		var stop func()
+		if list, stop, err = o.followList(ctx); err != nil {
 			return err
 		}
 		defer stop()
-		config.Edition = list.Answer
+		roll := new(gateway.Roll)
+		go roll.Follow(ctx, list.List, list.Watch(), transport.LookUp)
+		config.Edition, config.IsGateway = list.Answer, roll.Has
 	}
 	if o.Certificate.Given() {
 		if config.Web, o.obtain, err = o.Certificate.Open(filepath.Join(o.Dir, acmeDir), o.webNames(), o.Logger); err != nil {
@@ -168,7 +181,11 @@ func Run(ctx context.Context, o Options) (err error) {
 		return err
 	}
 	defer func() { _ = srv.Shutdown(ctx) }() // for a failure to start; the mailbox waits for its own requests
-	serving.Store(srv)
+	if serving.Store(srv); o.isGateway() {
+		if err := o.serveGateway(ctx, srv, list, metrics); err != nil {
+			return err
+		}
+	}
 	if o.pair != nil {
 		o.pair.servers[o.Role.String()] = paired{srv.WebSocket(o.TrustedProxies), health}
 	}

@@ -41,6 +41,7 @@ type connection struct {
 	trip             time.Duration
 	// When it last carried what a datagram could not, and when the last was given up.
 	usedAt, hungUpAt time.Duration
+	dialledAt        time.Duration
 	summonAt         time.Duration // before which a dial is made only if the line depends on it
 	retestAt         time.Duration // before which no failed dial is followed by a datagram
 	// overtaken is the flight whose place it has taken, until its Welcome.
@@ -51,7 +52,7 @@ type connection struct {
 func (c *Courier) tendConnection(l *line) {
 	switch wanted := c.needsConnection(l); {
 	case wanted && l.conn == none:
-		l.conn = dialling
+		l.conn, l.dialledAt = dialling, c.now
 		c.do(l, Action{Verb: Connect})
 	case !wanted && l.conn != none:
 		c.hangUp(l)
@@ -61,9 +62,15 @@ func (c *Courier) tendConnection(l *line) {
 func (c *Courier) hangUp(l *line) {
 	l.conn = none
 	c.do(l, Action{Verb: Hangup})
+	if c.loseCarrier(l); l.Use == Gateway {
+		c.down(l)
+	}
 }
 
 func (c *Courier) needsConnection(l *line) bool {
+	if l.Use == Gateway {
+		return l.isCalled(c.now)
+	}
 	if l.Use != Watch || l.byConn || l.conn >= opening || l.hasBulk() || c.givenUp(l) {
 		return true
 	}
@@ -83,7 +90,7 @@ func (c *Courier) givenUp(l *line) bool {
 		return l.refused
 	}
 	least := dialAfter
-	if c.heardAt >= l.since || isCheckIn(l.request) {
+	if c.heardAt >= l.since || isCheckIn(l.request) || l.indirect {
 		least = dialBusyAfter
 	}
 	from, wait := l.since, 3*l.patience()
@@ -102,7 +109,7 @@ func (c *Courier) givenUp(l *line) bool {
 		least = dialBusyAfter
 	case trip > l.patience():
 		wait = max(wait, 2*min(trip, longestTrip))
-	case trip != 0 && l.timeouts > 0 && c.heardAt == 0:
+	case trip != 0 && l.timeouts > 0 && c.heardAt == 0 && !l.indirect:
 		wait = 0
 	}
 	least = max(least, c.spared(l))
@@ -198,12 +205,12 @@ func (c *Courier) Welcomed(path wire.Path, welcome *wire.Welcome, ticket *datagr
 		return
 	}
 	// If the handshake too was far slower than this server used to be from here, its datagrams were only late.
-	crowded := l.pass != nil && l.pass.Network == c.network && l.trip > 2*l.patience()
-	if ticket != nil && c.passes != nil && l.Use != Plain {
+	crowded := l.pass != nil && c.atHome(l) && l.trip > 2*l.patience()
+	if ticket != nil && c.passes != nil && l.Use < Plain {
 		c.takeTicket(l, ticket)
 	}
 	if p := l.pass; p != nil {
-		if l.overdue && !crowded || l.refused && ticket == nil || l.unreachable {
+		if tried := !l.indirect || l.timeouts > 0; l.overdue && !crowded && tried || l.refused && ticket == nil || l.unreachable {
 			c.doubt(l, l.since)
 		}
 		c.passes.Changed = c.passes.Changed || p.Addr != addr
@@ -221,6 +228,10 @@ func (c *Courier) Welcomed(path wire.Path, welcome *wire.Welcome, ticket *datagr
 func (c *Courier) Read(path wire.Path, message wire.Message) {
 	l := c.line(path)
 	if l == nil || l.conn < opening || !l.open {
+		return
+	}
+	if m, ok := message.(*wire.Forwarded); ok {
+		c.takeForwarded(l, m)
 		return
 	}
 	if _, isNotice := message.(*wire.Changed); !isNotice && !isPacket(message) {
@@ -262,6 +273,7 @@ func (c *Courier) noteCarried(l *line, message wire.Message) {
 func (c *Courier) Late(path wire.Path) {
 	if l := c.line(path); l != nil && (!l.open || l.dependsOnDial() || c.givenUp(l)) {
 		l.byConn = l.dependsOnDial()
+		c.restGateway(l)
 		c.down(l)
 	}
 }
@@ -275,10 +287,13 @@ func (c *Courier) Closed(path wire.Path) {
 		return
 	}
 	was := l.conn
+	if c.loseCarrier(l); l.Use != Watch {
+		c.restGateway(l)
+	}
 	switch l.conn = dialling; {
-	case was == welcomed && l.open && l.Use == Watch && l.owed == 0 && c.valid(l.pass) && l.pass.Doubt == 0:
+	case was == welcomed && l.open && l.Use == Watch && l.owed == 0 && c.trusts(l):
 		// It was not in use, so the server's return need not cost a handshake.
-		l.byConn = false
+		c.useDatagrams(l)
 		c.down(l)
 	case was >= opening || l.dependsOnDial():
 		if l.byConn = true; was == dialling && l.Use == Hold && l.Path.Role == wire.Relay {
@@ -307,21 +322,28 @@ func (c *Courier) noteDead(l *line) {
 
 // doubt notes that a connection works, and that the datagrams sent since some time did not.
 func (c *Courier) doubt(l *line, since time.Duration) {
-	if l.pass.Doubt = max(l.pass.Doubt, NonePass); c.heardAt >= since {
+	switch {
+	case l.indirect:
+		l.pass.Doubt = NotForwarded
+	case c.heardAt >= since:
 		l.pass.Doubt = SomePass
+	case l.pass.Doubt != SomePass:
+		l.pass.Doubt = NonePass
 	}
 	l.answers, l.pass.Network, c.passes.Changed = false, c.network, true
 }
 
 // seemsBlocked reports whether no datagram has ever been answered, not even by several servers whose connections work.
 func (c *Courier) seemsBlocked() bool {
-	return c.heardAt == 0 && c.countLines(func(l *line) bool { return l.conn == welcomed && l.pass != nil && l.pass.Doubt == NonePass }) >= witnesses
+	return c.heardAt == 0 && c.countLines(func(l *line) bool {
+		return (l.conn == welcomed || l.indirect && l.up) && l.pass != nil && l.pass.Doubt == NonePass
+	}) >= witnesses
 }
 
 // worthTesting reports whether a doubted line tries a datagram as it begins. Until one is answered, a few do so for all.
 func (c *Courier) worthTesting(l *line) bool {
 	testing := c.countLines(func(o *line) bool { return o.flight != nil && o.flight.test })
-	if c.seemsBlocked() || c.heardAt == 0 && testing >= witnesses {
+	if !l.NoUDP && (c.seemsBlocked() || c.heardAt == 0 && testing >= witnesses) {
 		return false
 	}
 	return l.pass.Network != c.network || !c.within(l.pass.TestedAt, retestAfter)
@@ -347,7 +369,8 @@ func (c *Courier) isIdle(l *line) bool {
 }
 
 func (c *Courier) test(l *line) {
-	if x, ok := datagram.NewExchange(&l.pass.Ticket, &wire.Ping{}); ok {
+	if x, ok := datagram.NewExchange(&l.pass.Ticket, &wire.Ping{}); ok && (c.mayDetour(l) || !l.NoUDP) {
+		l.indirect = c.mayDetour(l)
 		l.flight = &flight{Exchange: x, test: true}
 		l.pass.TestedAt, l.pass.Network = c.world.Wall().Unix(), c.network
 	}
@@ -356,13 +379,20 @@ func (c *Courier) test(l *line) {
 func (c *Courier) failTest(l *line) {
 	c.doubt(l, l.flight.sentAt[0])
 	l.flight, l.lease, l.timeouts, l.usedAt = nil, nil, 0, c.now
-	l.lingers = min(l.lingers+2, 16)
+	if !l.indirect && c.mayDetour(l) {
+		c.test(l)
+		c.wakeAt = c.now
+	} else {
+		l.lingers = min(l.lingers+2, 16)
+	}
 }
 
 func (c *Courier) passTest(l *line) {
-	l.pass.Doubt, l.flight.test = 0, false
+	if l.pass.Doubt, l.flight.test = 0, false; l.indirect {
+		l.pass.Doubt = NonePass
+	}
 	for _, o := range c.lines {
-		if o.flight == nil && c.valid(o.pass) && o.pass.Doubt != 0 && o.Use == Watch && c.worthTesting(o) {
+		if !l.indirect && !o.indirect && o.flight == nil && c.valid(o.pass) && o.pass.Doubt != 0 && o.Use == Watch && c.worthTesting(o) {
 			c.test(o)
 		}
 	}

@@ -34,18 +34,22 @@ const (
 	Hold
 	// Plain keeps one, and neither uses nor gets a ticket.
 	Plain
+	// Gateway keeps one only while it carries other paths' datagrams. The scheduler hears nothing of it. See Gateways.
+	Gateway
 )
 
 // Want is a path to keep open.
 type Want struct {
 	Path wire.Path
 	Use  Use
+	// NoUDP says that datagrams can reach the server only through a gateway.
+	NoUDP bool
 }
 
 // Wants gives some paths one use.
 func Wants(use Use, paths []wire.Path) (wants []Want) {
 	for _, path := range paths {
-		wants = append(wants, Want{path, use})
+		wants = append(wants, Want{Path: path, Use: use})
 	}
 	return wants
 }
@@ -99,6 +103,10 @@ type Courier struct {
 	lines  []*line
 	out    []Action
 
+	gateways    []*line // by rank
+	lastFlow    uint8
+	forwardedAt time.Duration // when any server last answered through one
+
 	now, wakeAt time.Duration
 	hurries     int // see Hurry
 	network     Network
@@ -147,26 +155,51 @@ func (c *Courier) countLines(pass func(*line) bool) (n int) {
 // Want sets the paths to keep open.
 func (c *Courier) Want(wants []Want) {
 	c.tick()
-	c.lines = slices.DeleteFunc(c.lines, func(l *line) bool {
-		unwanted := !slices.ContainsFunc(wants, func(w Want) bool { return w.Path == l.Path })
-		if unwanted {
-			c.leave(l)
-		}
-		return unwanted
-	})
-	for _, w := range wants {
-		if l := c.line(w.Path); l != nil {
-			// A line that has only waited for its connection can wait by datagram.
-			if l.Use == Hold && w.Use == Watch && l.conn < opening && c.valid(l.pass) && l.pass.Doubt == 0 {
-				l.byConn = false
+	unwanted := func(l *line) bool { return !slices.ContainsFunc(wants, func(w Want) bool { return w.Path == l.Path }) }
+	// Leases that go through a gateway end while it is still there.
+	for _, indirect := range []bool{true, false} {
+		for _, l := range c.lines {
+			if (l.via != nil) == indirect && l.Use != left && unwanted(l) {
+				c.leave(l)
+				l.Use = left
 			}
-			l.Use = w.Use
-		} else {
-			l = &line{Want: w}
-			c.lines = append(c.lines, l)
-			c.begin(l)
 		}
 	}
+	c.lines = slices.DeleteFunc(c.lines, func(l *line) bool { return l.Use == left })
+	var ranked []*line
+	for _, w := range wants {
+		if w.Use == Gateway {
+			ranked = append(ranked, c.want(w))
+		}
+	}
+	c.gateways = ranked
+	for _, w := range wants {
+		c.want(w)
+	}
+}
+
+// left marks a line that is about to be dropped.
+const left = Gateway + 1
+
+func (c *Courier) want(w Want) *line {
+	l := c.line(w.Path)
+	if l == nil {
+		l = &line{Want: w, detour: detour{flow: c.freeFlow()}}
+		c.lines = append(c.lines, l)
+		c.begin(l)
+		return l
+	}
+	was := l.Want
+	switch l.Want = w; {
+	case was.Use == Plain && w.Use != Plain && c.passes != nil: // The list has got its first gateway.
+		l.pass, l.summoned = c.passes.Find(l.Path), false
+	case was.Use == Hold && w.Use == Watch && l.conn < opening && c.trusts(l):
+		c.useDatagrams(l) // A line that has only waited for its connection can wait by datagram.
+	}
+	if w.NoUDP && !l.indirect && l.conn < opening { // The owner has chosen a proxy.
+		l.flight, l.lease, l.byConn = nil, nil, true
+	}
+	return l
 }
 
 // NetworkChanged follows a change of address, or a sleep. No answer to an earlier try counts after it.
@@ -175,6 +208,7 @@ func (c *Courier) NetworkChanged(network Network) {
 	c.network, c.quickest, c.fullAt, c.window = network, 0, 0, window{size: firstWindow}
 	for _, l := range c.lines {
 		l.flight, l.lease, l.silence, l.resets, l.failures, l.lingers = nil, nil, silence{}, 0, 0, 0
+		l.shunned, l.probedAt, l.gate = 0, 0, gate{}
 		if l.conn >= opening {
 			l.usedAt = c.now
 		} else if l.tryAt = c.now + gather; !l.open {
@@ -194,7 +228,7 @@ func (c *Courier) Suspect() {
 				within = suspectMailboxWithin
 			}
 			l.askBy(c.now + c.upTo(within))
-		case !l.open && !l.byConn:
+		case !l.open && !l.byConn && l.Use != Gateway:
 			l.flight, l.silence, l.tryAt = nil, silence{}, c.now+c.upTo(firstBackoff)
 		}
 	}
@@ -209,11 +243,12 @@ func (c *Courier) Flush() (actions []Action, wake time.Duration) {
 	// First tries have the window before repeats.
 	for _, repeats := range []bool{false, true} {
 		for _, l := range c.lines {
-			if (l.flight != nil) == repeats {
+			if (l.flight != nil) == repeats && l.Use != Gateway {
 				c.tend(l)
 			}
 		}
 	}
+	c.tendGateways()
 	actions, c.out = c.out, nil
 	return actions, c.wakeAt - c.now
 }
@@ -260,8 +295,9 @@ func (c *Courier) due(at time.Duration) bool {
 }
 
 func (c *Courier) do(l *line, a Action) {
-	a.Path = l.Path
-	c.out = append(c.out, a)
+	if a.Path = l.Path; l.Use != Gateway || a.Verb < Opening {
+		c.out = append(c.out, a)
+	}
 }
 
 func (c *Courier) upTo(d time.Duration) time.Duration {

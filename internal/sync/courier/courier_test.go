@@ -300,7 +300,7 @@ func TestAServerThatIsLateByBothWaysIsNotDoubted(t *testing.T) {
 
 func TestARequestThatAConnectionOvertakesLeavesNoLease(t *testing.T) {
 	r, s := awake(t)
-	r.Want([]Want{{s.path, Hold}})
+	r.Want([]Want{{Path: s.path, Use: Hold}})
 	r.step()
 	r.pass(trip)
 	r.deposit(s)

@@ -53,7 +53,7 @@ func (c *Courier) Dialling(path wire.Path) (canWait bool) {
 // onlyHedges reports whether a dial would only stand in for datagrams that pass on this network, and that the owner does not wait for.
 func (c *Courier) onlyHedges(l *line) bool {
 	needed := l.dependsOnDial() || l.refused || l.summoned || slices.ContainsFunc(l.queue, l.awaitsConnection)
-	return !needed && !l.bringsEdit() && c.hurries == 0 && l.answers && l.pass.Network == c.network
+	return !needed && !l.bringsEdit() && c.hurries == 0 && l.answers && c.atHome(l)
 }
 
 func (l *line) bringsEdit() bool {
@@ -88,7 +88,7 @@ func (c *Courier) spared(l *line) (wait time.Duration) {
 		wait = min(dialCrowdedAfter, l.heardAt+askEvery-l.since)
 	}
 	switch {
-	case c.hurries > 0 || l.Path.Role != wire.Mailbox || !l.answers || l.pass.Network != c.network:
+	case c.hurries > 0 || l.Path.Role != wire.Mailbox || !l.answers || !c.atHome(l):
 		return wait
 	case l.dead: // Its tries are so rare that they leave no time.
 		return max(wait, dialBusyAfter)

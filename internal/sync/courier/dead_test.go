@@ -16,7 +16,7 @@ func TestASpareRelayThatIsDeadCostsOneDial(t *testing.T) {
 	r.pass(time.Minute)
 	tries, dials := 0, r.dials
 	r.lose, r.noTCP = func(bool, []byte) bool { tries++; return true }, true
-	r.Want([]Want{{s.path, Hold}})
+	r.Want([]Want{{Path: s.path, Use: Hold}})
 	r.step()
 	r.Closed(s.path)
 	r.wantAll()

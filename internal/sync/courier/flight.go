@@ -73,13 +73,15 @@ func (c *Courier) tendFlight(l *line) {
 	case tries >= maxTries:
 		l.flight, l.tryAt = nil, c.now+firstBackoff
 		c.due(l.tryAt)
-	case c.hasRoom(l):
+	case c.hasRoom(l) && (!l.indirect || c.findCarrier(l)):
 		c.try(l)
 	}
 }
 
 func (c *Courier) timedOut(l *line) {
-	increment(&l.timeouts)
+	if increment(&l.timeouts); l.indirect {
+		l.shunned |= c.bitOf(l.via)
+	}
 	// A server that has never answered says nothing of the link, and one spell of loss counts once.
 	if l.up && l.request != nil && c.now-c.halvedAt > l.patience() {
 		c.window = window{max(c.size/2, leastWindow), c.now}
@@ -104,7 +106,7 @@ func (c *Courier) try(l *line) {
 	f.size = 0
 	for _, b := range f.Try(c.world.Rand, c.world.Wall(), c.padding(l)) {
 		f.size += len(b)
-		c.do(l, Action{Verb: Transmit, Datagram: b})
+		c.transmit(l, b)
 	}
 	f.sentAt = append(f.sentAt, c.now)
 	f.from, f.wait, f.lost, f.leased = c.now, c.timeout(l), true, false
@@ -135,7 +137,7 @@ func (c *Courier) padding(l *line) int {
 	switch {
 	case l.flight.test && l.pass.Doubt == SomePass:
 		return 1
-	case !isRead || read.Backlog == 0 || c.proved(l.pass):
+	case !isRead || read.Backlog == 0 || c.proved(l):
 		return 0
 	case len(l.flight.sentAt) > 0 || !l.awaitsBacklog() || slices.ContainsFunc(c.lines, padded):
 		return 1
@@ -151,13 +153,13 @@ func (c *Courier) takeProgress(l *line, p datagram.Progress) {
 		l.refused = l.refused || !f.answered && l.since != 0
 		return
 	}
-	c.heardAt = c.now
+	c.noteAnswer(l)
 	if p.Lease != nil {
 		if !isCheckIn(l.request) && !f.answered {
 			c.timeTrip(l, c.now-f.sentAt[p.Try])
 		}
 		f.leased, f.stale, l.answers = latest, false, true
-		c.noteUse(l.pass)
+		c.noteUse(l.pass, c.networkOf(l))
 		if c.takeLease(l, p); l.flight != f {
 			return
 		}

@@ -42,6 +42,7 @@ func (c *Courier) beat() {
 	}
 	c.beatAt = c.now
 	c.due(c.beatAt + askEvery)
+	c.spread()
 	for _, l := range c.lines {
 		if l.lease != nil && c.now-l.heardAt > freshFor {
 			l.askBy(c.now + gather) // Its own token may be about to come.
@@ -83,7 +84,7 @@ func (c *Courier) ask(l *line, token *wire.Packet) (sent bool) {
 		l.lease = nil
 		return false
 	}
-	c.do(l, Action{Verb: Transmit, Datagram: b})
+	c.transmit(l, b)
 	c.await(l)
 	l.askAt, l.askedAt, l.askIn, l.token = 0, c.now, c.timeout(l), token
 	c.due(l.askedAt + l.askIn)
@@ -103,7 +104,7 @@ func (c *Courier) endLease(l *line) {
 		return
 	}
 	if b := l.lease.End(); b != nil {
-		c.do(l, Action{Verb: Transmit, Datagram: b})
+		c.transmit(l, b)
 	}
 	l.lease = nil
 }

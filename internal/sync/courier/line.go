@@ -31,6 +31,8 @@ type line struct {
 	record
 	watch
 	connection
+	detour
+	gate
 }
 
 // silence is what a line knows while its datagrams go unanswered.
@@ -46,16 +48,18 @@ type silence struct {
 
 // begin opens a line by datagram if it can. The first request then needs no round trip before it.
 func (c *Courier) begin(l *line) {
-	if c.passes != nil && l.Use != Plain {
+	if c.passes != nil && l.Use < Plain {
 		l.pass = c.passes.Find(l.Path)
 	}
 	// Of the paths that will have a connection anyway, one mailbox is worth the bytes of a head start.
 	ahead := slices.ContainsFunc(c.lines, func(o *line) bool { return o.Use == Hold && o.open && o.Path.Role == wire.Mailbox })
 	usable := c.valid(l.pass) && (l.Use == Watch || l.Path.Role == wire.Mailbox && !ahead)
-	if usable && l.pass.Doubt == 0 && c.seemsBlocked() {
+	if usable && l.pass.Doubt == 0 && !l.NoUDP && c.seemsBlocked() {
+		l.indirect = false
 		c.doubt(l, c.now)
 	}
-	if l.byConn = !usable || l.pass.Doubt != 0; !l.byConn {
+	if l.byConn = !usable || !c.trusts(l); !l.byConn {
+		c.useDatagrams(l)
 		// If no server has answered as fast as this one used to, the device's own link has changed.
 		l.tryAt, l.pass.Trip = c.now+gather, max(l.pass.Trip, min(c.quickest, longestTrip/3))
 		l.record = record{answers: l.answers || l.pass.answeredLast(), fullAt: c.now}
@@ -65,12 +69,16 @@ func (c *Courier) begin(l *line) {
 	}
 }
 
+// useDatagrams needs a pass that is trusted.
+func (c *Courier) useDatagrams(l *line) { l.byConn, l.indirect = false, c.mayDetour(l) }
+
 func (c *Courier) leave(l *line) {
 	if l.request == nil { // or else the server has replaced it
 		c.endLease(l)
 	}
 	if l.conn != none {
 		c.do(l, Action{Verb: Hangup})
+		c.loseCarrier(l)
 	}
 	if l.open || l.conn >= opening {
 		c.down(l)
@@ -126,6 +134,7 @@ func (c *Courier) Drop(path wire.Path) {
 	if l.byConn = l.byConn || l.request == nil; l.conn >= opening {
 		l.open, l.up = false, false
 		c.do(l, Action{Verb: Break})
+		c.loseCarrier(l)
 	} else {
 		c.down(l)
 	}
@@ -149,12 +158,18 @@ func (c *Courier) Take(path wire.Path, b []byte) bool {
 			return true
 		}
 	}
-	return c.takeOvertaken(l, b)
+	return c.takeOvertaken(l, b) || c.takeProbe(l, b)
 }
 
 // Unreachable says that a datagram could not be sent, or that the server's port is closed.
 func (c *Courier) Unreachable(path wire.Path) {
-	if l := c.line(path); l != nil && l.since != 0 {
+	if l := c.line(path); l != nil && !l.indirect { // or else it was only a probe
+		l.noteUnreachable()
+	}
+}
+
+func (l *line) noteUnreachable() {
+	if l.since != 0 {
 		l.refused, l.unreachable = true, true
 	}
 }
@@ -164,6 +179,7 @@ func (c *Courier) tend(l *line) {
 	if l.byConn || l.conn >= opening {
 		c.testIfIdle(l)
 	} else {
+		c.probeDirect(l)
 		c.reportGap(l)
 		c.tendLease(l)
 		c.launch(l)
@@ -180,7 +196,10 @@ func (c *Courier) await(l *line) {
 }
 
 // heard follows a server's answer to all that was awaited.
-func (c *Courier) heard(l *line) { l.silence, l.heardAt, c.heardAt = silence{}, c.now, c.now }
+func (c *Courier) heard(l *line) {
+	l.silence, l.heardAt = silence{}, c.now
+	c.noteAnswer(l)
+}
 
 // patience is how long a first try is given, going by the server's last answers.
 func (l *line) patience() time.Duration {
@@ -191,10 +210,19 @@ func (l *line) patience() time.Duration {
 	return wait
 }
 
+// isBlind reports whether nothing says how long a line's way takes. Through a gateway a guess must do, since a silent one is
+// to be left soon. But a test can wait, and the handshake before it has timed another way.
+func (c *Courier) isBlind(l *line) bool {
+	if l.indirect {
+		return l.flight != nil && l.flight.test
+	}
+	return c.quickest == 0 && !c.atHome(l)
+}
+
 // timeout is how long the next try or ask is given.
 func (c *Courier) timeout(l *line) time.Duration {
 	wait := l.patience()
-	if c.quickest == 0 && l.pass.Network != c.network || c.overloaded(l) && c.onlyHedges(l) {
+	if c.isBlind(l) || c.overloaded(l) && c.onlyHedges(l) {
 		wait = max(wait, blindWait)
 	}
 	if l.timeouts == 0 {
@@ -218,6 +246,9 @@ func (c *Courier) slowestPace(l *line) (pace time.Duration) {
 		return shedFor / 3
 	}
 	for _, other := range c.lines {
+		if other.Use == Gateway {
+			continue
+		}
 		if other.up && other.Path.Role == l.Path.Role && l.timeouts > spareAfter {
 			return longestBackoff
 		}

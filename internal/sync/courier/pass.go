@@ -30,6 +30,8 @@ const (
 	NonePass Doubt = iota + 1
 	// SomePass says that something did, so it may be only full ones that are lost.
 	SomePass
+	// NotForwarded says that none came through a gateway either.
+	NotForwarded
 )
 
 // Pass is a ticket for one path, and what the device has learnt in using it. Times are Unix seconds.
@@ -44,7 +46,7 @@ type Pass struct {
 	// The server last saw this device on Network, at UsedAt.
 	Network Network
 	UsedAt  int64
-	// With a Doubt the path is dialled at once. It was last put to the test at TestedAt.
+	// With a Doubt the path is dialled at once, unless a gateway can help. It was last put to the test at TestedAt.
 	Doubt    Doubt
 	TestedAt int64
 }
@@ -99,7 +101,7 @@ func (c *Courier) Forget() {
 // WantsTicket reports whether a dial should ask for one.
 func (c *Courier) WantsTicket(path wire.Path) bool {
 	l := c.line(path)
-	return l != nil && c.passes != nil && l.Use != Plain && (!c.valid(l.pass) || l.since != 0 || l.refused)
+	return l != nil && c.passes != nil && l.Use < Plain && (!c.valid(l.pass) || l.since != 0 || l.refused)
 }
 
 // valid reports whether there is a pass that need not be renewed yet. A clock that was set back cannot make one last.
@@ -114,12 +116,12 @@ func (c *Courier) within(at int64, d time.Duration) bool {
 }
 
 // proved guesses whether a server will take this device's address as proved.
-func (c *Courier) proved(p *Pass) bool {
-	return p.Network == c.network && c.within(p.UsedAt, provedFor)
+func (c *Courier) proved(l *line) bool {
+	return c.atHome(l) && c.within(l.pass.UsedAt, provedFor)
 }
 
-func (c *Courier) noteUse(p *Pass) {
-	p.Network, p.UsedAt, c.passes.Changed = c.network, c.world.Wall().Unix(), true
+func (c *Courier) noteUse(p *Pass, from Network) {
+	p.Network, p.UsedAt, c.passes.Changed = from, c.world.Wall().Unix(), true
 }
 
 // takeTicket follows a handshake that has brought one.
@@ -128,7 +130,7 @@ func (c *Courier) takeTicket(l *line, ticket *datagram.Ticket) {
 	if old := l.pass; old != nil {
 		pass.Doubt, pass.TestedAt = old.Doubt, old.TestedAt
 	}
-	c.noteUse(pass)
+	c.noteUse(pass, c.network)
 	c.passes.Put(l.Path, pass)
 	l.pass = pass
 }

@@ -117,7 +117,7 @@ func (r *rig) start(network Network) {
 func (r *rig) wantAll() {
 	var wants []Want
 	for _, s := range r.servers {
-		wants = append(wants, Want{s.path, Watch})
+		wants = append(wants, Want{Path: s.path, Use: Watch})
 	}
 	r.Want(wants)
 	r.step()

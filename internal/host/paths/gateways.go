@@ -1,0 +1,50 @@
+package paths
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/host/transport"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/sync/courier"
+)
+
+// maxTunnels is how many relays one dial may ask.
+const maxTunnels = 4
+
+func hasGateway(wants []courier.Want) bool {
+	return slices.ContainsFunc(wants, func(w courier.Want) bool { return w.Use == courier.Gateway })
+}
+
+// narrow says how each path can be reached from here. A ticket is of use only where datagrams pass, or a gateway takes them on.
+func (m *Manager) narrow(wants []courier.Want) {
+	forwards := m.config.Tickets != nil && hasGateway(wants)
+	for i := range wants {
+		w := &wants[i]
+		plain, _ := w.Path.Server.Addrs()
+		if w.NoUDP = !m.takesDatagrams(w.Path.Server); w.NoUDP && w.Use != courier.Gateway && (!forwards || plain == nil) {
+			w.Use = courier.Plain
+		}
+	}
+}
+
+// wayTo returns a path's server as it is to be dialled. One that a browser cannot dial is reached through the vault's gateways, or
+// while pairing through the code's relays. Each dial begins at the next, since one may pass a handshake and then stall. It needs m.mu.
+func (m *Manager) wayTo(path wire.Path) wire.Server {
+	if m.config.CanDial(path.Server) {
+		return path.Server
+	}
+	var relays []wire.Server
+	for _, use := range []courier.Use{courier.Gateway, courier.Plain} {
+		for _, w := range m.wants {
+			if s := w.Path.Server; w.Use == use && w.Path.Role == wire.Relay && s.HasWebSocket() && !slices.Contains(relays, s) && len(relays) < maxTunnels {
+				relays = append(relays, s)
+			}
+		}
+	}
+	if l := m.lines[path]; l != nil && relays != nil {
+		first := l.tunnels % len(relays)
+		relays, l.tunnels = slices.Concat(relays[first:], relays[:first]), l.tunnels+1
+	}
+	server, _ := transport.Through(relays, path.Role, path.Server) // Without a relay, the dial says what a browser needs.
+	return server
+}

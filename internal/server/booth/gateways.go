@@ -1,0 +1,40 @@
+package booth
+
+import (
+	"time"
+
+	"keystead.example/keystead/internal/proto/datagram"
+	"keystead.example/keystead/internal/server/share"
+)
+
+// Anyone may tag his datagrams, which gives him no more than ports do. Only a listed gateway has a larger allowance.
+const (
+	// gatewayRates is how many addresses' rates one listed gateway has, and allGatewayRates how many all have together.
+	gatewayRates, allGatewayRates = 4, 64
+	// One part in keptFromTags of the leases is kept for devices that come by themselves.
+	keptFromTags = 4
+)
+
+func newGatewayRates(seed uint64) *share.Ledger {
+	const address = int64(time.Second / unit)
+	return share.New(share.Config{Rate: allGatewayRates * address, AddressRate: gatewayRates * address, Burst: burst, Seed: seed})
+}
+
+func tagged(a Addr) bool { return a.Tag != datagram.Tag{} }
+
+// account returns the ledger that holds a proved party to its rate, and who it is there. A listed gateway's is divided by its
+// tags' shares, so that a client gains nothing by making up vaults. A gateway that makes up shares takes only from its own clients.
+func (b *Booth) account(p party) (*share.Ledger, share.Payer) {
+	payer := p.payer()
+	if !tagged(p.Addr) || b.config.IsGateway == nil || !b.config.IsGateway(p.Remote.Addr()) {
+		return b.rates.proved, payer
+	}
+	clear(payer.Vault[copy(payer.Vault[:], p.Tag[:datagram.ShareSize]):])
+	return b.rates.gateways, payer
+}
+
+// hasRoomFor reports whether there may be one more lease, from an address.
+func (b *Booth) hasRoomFor(from Addr) bool {
+	t, most := &b.leases, b.config.Leases
+	return t.count < most && (!tagged(from) || len(t.tags) < most-most/keptFromTags)
+}
