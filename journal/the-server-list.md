@@ -1,9 +1,9 @@
 # The server list, version 3
 
-**Decision.** A vault ranks servers by its keyed draw divided by their weight, and puts off any that would break a cap. Beside its six mailboxes it has three **anchors**, which alone decide what `sync` may claim.
-An offline key signs a **charter**, which names the keeper's key and the operators that are vouched for. Whoever holds the latest edition can make the difference from any earlier one.
+**Decision.** A vault ranks servers by its keyed draw divided by their weight, and puts off any that would break a cap. Beside its six mailboxes it has three **anchors**, which alone decide what `sync` may claim, and every edition tells which those were before.
+An offline key signs a **charter**, which names the keeper's key and the operators that are vouched for. Whoever holds the latest edition can make the difference from any other. Each device may offer servers of the owner's own.
 
-**This is a design, and none of it is in the product yet.** The figures come from `lab/ranks`, a seeded model with no network and no devices, unless they are marked as arithmetic.
+[The specification](../docs/spec/server-list.md) has what is built. It was designed first, on `lab/ranks`, a seeded model with no network and no devices, and then read critically and built by another. The tables up to [what building changed](#what-building-changed) are the model's, and were not run again.
 
 ## The problem
 
@@ -15,7 +15,7 @@ Names are believed, and the signing key must be at hand for each change. The rea
 - Each vault has two anchors. An author's and a reader's mailboxes [overlap](what-sync-claims.md) across any two editions, and one dead mailbox fails nobody.
 - A device that was off for 7, 30 or 90 days finds the others, with a tenth of the servers leaving daily and the keeper down.
 
-They cannot all hold. [Where they conflict](#where-the-requirements-conflict) says what gave way.
+They could not all hold. [Where they conflict](#where-the-requirements-conflict) says what gave way.
 
 ## What others do
 
@@ -95,13 +95,13 @@ They are **beside** the six, and never stand in for a usual mailbox. With a thir
 
 The prices:
 
-- A statement goes to 8.2 mailboxes and not six. The [last three that were added](six-mailboxes.md) cost 6 kB a deposit. In return no earlier edition stays in use.
+- A statement goes to 8.2 mailboxes and not six. The [last three that were added](six-mailboxes.md) cost 6 kB a deposit. In return an earlier edition is used only to fetch a backlog.
 - By arithmetic, each of six anchors has a slot for half of all vaults, against 15% for an average mailbox. A pool of 40 should have nine or twelve.
 - By arithmetic, if 40% of all servers are dead, anchors included, 35% of readers exit 7, against 18% today. Two anchors would fail 64% on one side. Edits move all the same.
 
 ### "Any two editions" needs a rule for changing anchors
 
-Anchors die too. Each change of them begins an **era**, and three rules keep the overlap. The model replaces one vault's anchors for two million days. Devices use stale editions, and replaced anchors stay up and never hear of it.
+Anchors die too. Each change of them begins an **era**. The first design kept the overlap by three rules, and [lost to a simpler one](#eras-without-a-wait). The model replaces one vault's anchors for two million days. Devices use stale editions, and replaced anchors stay up and never hear of it.
 
 | Rules | Readers that succeeded and missed a deposit |
 |---|---|
@@ -160,7 +160,7 @@ When a server is replaced by its like, the others' shares stay. But the leaver's
 Each half alone stayed under 1.9 in all three pools, and so did a whole day's churn. We take the bound to be for each change.
 A newcomer could inherit the leaver's draws instead. That was not built: whoever knocks a server out could then be handed its vaults.
 
-## What I got wrong
+## What the design got wrong at first
 
 - **I expected to need a logarithm,** and a keeper that fits the weights. Fitting gains little, and moves 2.13 times the vaults in a day.
 - **A cap on a network's weight is not enough.** A weight cannot fall below 1, so 200 servers in one network were among the usual three of 27% of vaults. With eight to a network that is 4.3%. With no keeper's cap it is all vaults, though only one seat.
@@ -170,165 +170,97 @@ A newcomer could inherit the leaver's draws instead. That was not built: whoever
 - **I expected a binary list to be smaller.** Packed, it is not.
 - **I expected today's product to miss an edit** when two devices each skip many editions. In 15 scripted runs of real devices, five of them with no change of servers, it did not. Old mailboxes stayed up in all of them.
 
-## The format
+## What building changed
 
-It stays JSON, so that a person can write one. This entry is a stranger's; a vouched one has `operator` and `vouch` in place of `network`.
+### Eras without a wait
 
-```json
-{
-  "version": 3,
-  "serial": 1799000000000,
-  "charter": {
-    "number": 4, "publisher": "KEY", "keeper": "KEY",
-    "urls": ["https://pool.example.org/servers.json"],
-    "operators": {"acme": {"key": "KEY", "seats": 2}},
-    "signature": "SIGNATURE"
-  },
-  "era": 2,
-  "servers": [
-    {"key": "KEY", "addrs": ["203.0.113.7:443", "[2001:db8::7]:443", "wss://a.example.org/"],
-     "relay": 64, "mailbox": 16, "can": ["datagrams", "editions", "gateway"],
-     "network": "203.0", "changed": 1798990000000}
-  ],
-  "signature": "SIGNATURE"
-}
-```
+The three rules needed a new greeting from every mailbox, a keeper that collects proof of who holds an edition, and a week for each change. A dead anchor in a second group would have kept the first from settling.
 
-| In the list | Value |
-|---|---|
-| `version`, `serial`, `refresh` | 3; the others as before |
-| `require` | up to 16 names of features. A reader that lacks one refuses the edition, keeps its own, and says to upgrade. A server hands it on all the same |
-| `charter`, `signature` | both or neither. The signature is the keeper's |
-| `era` | absent if there are no anchors. It rises with each change of them |
-| `unsettled` | the groups of anchors that do not count yet: one, or all three when the first are named |
-| `servers` | up to 2,000, each key once. In a signed list they are in order of key, and no two share their first four bytes |
+But a device already knows the edition that each peer last stated. What it lacked was the anchors of an edition that it had skipped. So a former anchor now stays on the list, with the serials between which it was one.
+**The device that is ahead counts every era since the one that its peer last stated.** That includes the peer's present one, since a device only moves forward. If the reader has seen a statement from after the write, that statement names the edit.
 
-| In the charter | Value |
-|---|---|
-| `number` | from 1, rising with each charter of one publisher |
-| `publisher`, `succession`, `signature` | the offline key, its earlier keys as in version 2, and its signature |
-| `keeper` | the key that signs editions. `list sign` puts the publisher's own here |
-| `urls` | up to four. `http://` will do if no server has a token, but only an address with `#KEY` may start from one |
-| `operators` | up to 256 names, each with a `key`, and `seats` of 1 (the default) or 2 |
-| `private` | `true` lets devices dial private and loopback addresses of an edition that a separate keeper signed |
-
-| In a server | Value |
-|---|---|
-| `key`, `token` | as before. One entry has both roles |
-| `addrs` | one to eight, best first: `host:port` for TLS and datagrams, `udp://host:port` if those go elsewhere, `wss://` or `ws://`. A local address is one more. An unknown scheme is skipped |
-| `relay`, `mailbox` | its weight in that role, up to 65,535. If absent it lacks the role, and at 0 it is listed and not ranked |
-| `can` | up to 16 words: `datagrams`, `gateway`, `editions`. Unknown ones are ignored |
-| `operator`, `vouch` | a name in the charter, and that key's signature |
-| `network` | a stranger's group, as the keeper saw it |
-| `anchor` | its group, 1 to 3. It has `mailbox`, and is vouched for if the charter has any operator |
-| `until` | it is draining, and stops at this time, in Unix seconds |
-| `changed` | the serial at which this entry last differed |
-
-If the list is unsigned, or the keeper is the publisher, every entry without `network` is vouched for, and `operator` is believed as it is today. Otherwise only a `vouch` counts. One that does not verify refuses the edition.
-
-### What is signed
-
-    edition = "keystead v3 server list" ‖ 0x00 ‖ CBOR(the list without its "signature")
-    charter = "keystead v3 charter"     ‖ 0x00 ‖ CBOR(the charter without its "signature")
-    vouch   = "keystead v3 vouch"       ‖ 0x00 ‖ server key
-
-`CBOR` is the deterministic encoding that the product has, applied to the JSON as parsed and before any meaning is given to it. So unknown keys are covered, and reformatting is harmless.
-Values are objects, arrays, valid UTF-8 text, booleans and whole numbers below 2^53, nested eight deep at most. A repeated key, `null`, a sign, a fraction or an exponent is refused. Hex is lower case.
-
-A reader keeps the parsed tree and writes that back. **It matches keys exactly:** `encoding/json` would take `Mailbox` for `mailbox` in a struct, and an ignored key would then affect rank.
-A later key that affects rank or counts must come with a name in `require`. There is no such mark on one entry, since readers that skipped it would rank differently.
-An unknown key in an unsigned list or a draft is more likely a slip, so the commands warn of it.
-
-Editions are ordered by succession, then by charter number, then by serial. A charter thus outranks whatever a stolen keeper's key has signed. Versions 1 and 2 have charter 0.
-A keeper cannot sign a succession, an address or who is vouched for, since all are in the charter. It can leave servers out, which is as much as all of a vault's servers can do. A charter has no expiry, since no clock may cut a vault off.
-
-### The rank, exactly
-
-Leave out servers with no weight in the role, those with `until`, and convicted ones. As today, draining or convicted mailboxes stay if there is no other.
-
-    draw  = 2^64 - 1 - first 8 bytes of HMAC-SHA-256(Derive(place, "rank"), "keystead v1 rank" ‖ 0x00 ‖ key)
-    score = draw / weight, rounded down
-
-Give each seat in turn to the server that is least by these, in order:
-
-1. Whether it is a stranger, and strangers have their fill of this seat's window: two of each six mailboxes, or one of each two relays.
-2. How many of its group are seated, divided by its operator's `seats` and rounded down. That is 1 for relays and strangers. Its group is its operator if it is vouched for, or else its network. With neither it is alone.
-3. Its score, and then its key.
-
-- **Anchors:** in each group, the one with the lowest draw. Weight, `until` and conviction do not change that; a convicted anchor counts as dead.
-- **Gateways:** the first four of the relays' rank, among those with `gateway` and an address that this device can dial. They are mostly the relays that it holds already.
-- **Standing in:** while a vouched relay of its first five works, a device keeps one open. Otherwise ranks 2 and 3 could both be strangers.
-- **Draining:** a device reads, and does not write, a mailbox with `until` that would otherwise be among its usual three. A holder deposits again when its six change. The date is for people and the keeper, and never affects rank.
-
-### What `sync` counts
-
-With settled anchors, a reader needs two of its three, and an author must leave its statement in two. The statement names the edits and the edition, so a reader that lacks them knows it. Parts go where they go today, and up to 32 KiB to the anchors.
-Each mailbox tells the latest era that it has stored, with its succession and charter number. One that is ahead of the device is not counted until the device has fetched that edition.
-With no anchors, or all three groups unsettled, today's counts and earlier editions apply.
-
-A device goes to its anchors to deposit and to `sync`. It also goes at once on waking after a day, or when no usual mailbox answers, and then asks the publisher too. A short outage must not send a crowd there.
-If its own are gone it tries the other anchors, and then the rest of the list.
-
-### Differences
-
-A device sends its succession, charter number and serial to a peer, a server with `editions`, or the keeper. If the first two match, the answer is the latest edition without its charter, and with only the entries whose `changed` is later.
-`kept` has the first four bytes of each other key, in hex. The device rebuilds the edition and checks the signature. If that fails it asks for the whole, elsewhere if it can.
-A chain of differences, as in Tor, would need each server to keep months of editions. It was not built.
-
-| kB, with 60% vouched for | 340 servers | 2,000 |
+| | Three rules | History in the list |
 |---|---|---|
-| JSON; gzipped | 107; **36** | 621; **204** |
-| CBOR with raw keys; gzipped | 70; 37 | 408; 208 |
-| Difference: one server gone | 1.6 | 8.5 |
-| After 1, 7 and 30 days of churn | 12, 28, 35 | 71, 160, 199 |
+| Needs from mailboxes | their era, in the greeting | nothing |
+| Anchors that may change at once | one group a week | any |
+| Costs | a keeper's bookkeeping | an entry for each former anchor, for good; a mailbox or more for as long as a peer has not stated the new edition |
+| Fails when | two anchors never hear of an edition | a publisher deletes a former anchor; a disk is put back across a change, and its author and it each miss a different one of the two that stayed |
 
-So the limit becomes 1 MiB of JSON and 512 KiB gzipped, and an act holds a followed list gzipped. By arithmetic, a million vaults that ask twice a day are 23 requests a second.
+Both rest on the publisher, which can hide edits anyway. The loser's model is `Eras` in `lab/ranks`.
 
-### What the keeper does
+### The rest
+
+| Designed | Built | Why |
+|---|---|---|
+| One array of servers, with `addrs` and a weight for each role | `relays` and `mailboxes` as before, with `also` and `weight` | Servers' lines, the commands and people's scripts keep working. A server in both roles is listed twice |
+| Every new list in version 3 | The lowest version that can say it | Nobody must upgrade for a list that uses nothing new |
+| Sign the tree as parsed; refuse repeated keys | Sign what was understood, with defaults left out, and unknown keys as they are | One form is written and signed. A reader that took the other of two repeated keys would fail the signature |
+| `changed` in each entry, sorted keys, unique prefixes | The device sends a short hash of each piece of its text | No signer keeps that field right, and it works across charters and versions. The 2 kB go up and not down |
+| The charter's number in statements | In the high bits of the serial that they have | No new field |
+| Weight 0, and `until`, as two more states | `retiring`, as before; `until` is only a date | One state |
+| One stranger in two relays, and a rule for standing in | One in five | The first two are the same, so the tables hold. Stand-ins fall more on the vouched |
+| Vouches checked at each reading | When a list is taken in | They were half of the time: 37 against 20 ms for 340 servers, on a busy machine. What is stored was put there by a device that could set any list |
+| Anchors visited only to deposit and to `sync` | On standby, as ranks 4 to 6 are | A daemon's edits reach them too, and peers on different editions meet there live. By arithmetic each of twelve anchors of 40 mailboxes then holds 2.7 times the average's leases |
+| One act for all the owner's servers | One for each device, by its link key | A NAS is locked. Offers cannot cross, and a thief's ends with his removal. But a renewal ends one too |
+| A changed address keeps its path | It makes a new one, as before | It costs one handshake, and seldom. Weights and capabilities are outside the path |
+| `udp://`, `datagrams`, four URLs, `private` | Not built | A ticket already shows who takes datagrams, and any server hands on the list. So a keeper, like a publisher, can still point devices at a private address |
+
+## What was measured
+
+Real devices and servers, in one process, on a virtual clock and a network in memory, unless it says otherwise.
+
+**The claim.** Three devices take 30 seeded turns behind changing firewalls, for three seeds. Half the turns bring an edition that replaces a fifth of the mailboxes and up to two anchors, and half the time the publisher is out of reach. Replaced servers stay up.
+No `sync` succeeded without an edit that had been called left, and none failed with all mailboxes up. When only the latest era is counted, one of the three seeds fails, and so does a scripted case.
+
+**Time off.** A device was off for 7, 30 and 90 days, with a tenth of 2 relays and 10 mailboxes leaving daily, in two steps. The publisher was up, down at its return, or down throughout; in the first two an anchor died too.
+In all nine, its first `sync` succeeded with the peer off, and brought a backlog of 56 kB. The servers that were gone refused at once; silent ones were not tried.
+The simulator has three such scenarios with 6 relays and 18 mailboxes, which passed ten seeds each. It does not fetch, so there a device whose publisher is down gets the edition from its peer, at the anchors.
+
+**What anchors cost,** by TCP alone, with the peer off and no anchor among the six. Bytes of payload both ways, the most of three runs, which differed by under 1%. Datagrams were not measured.
+
+| | No anchors | Anchors |
+|---|---|---|
+| A `sync` that leaves one edit | 34.8 kB | 43.5 |
+| The `sync` that reads it | 28.9 | 35.0 |
+| One edit by a daemon | 18.5 | 23.6 |
+
+**Differences,** for 340 servers, 60% of them vouched for. The list is 96 kB, and 30.6 gzipped; for 2,000 it is 562 and 176. Each request is 2.1 kB.
+
+| Changed | Nothing | Two servers | A tenth | All |
+|---|---|---|---|---|
+| The answer | 5 bytes | 1.2 kB | 12.0 | 30.5 |
+
+An answer takes a server 0.1 ms. The text in it is not compressed, since that would be work for each request on a relay's event loop. By arithmetic it would save about half.
+A publisher that does not serve the edition's own tag sends the whole as well, to the one device of a vault that asks it.
+
+**Time,** on four quiet cores, as the range of three runs.
+
+| Servers | Reading a stored edition | Ranking both roles |
+|---|---|---|
+| 340 | 8.4 to 9.2 ms; 11.1 to 12.7 when the text was scanned three times | 0.22 to 0.25 ms |
+| 2,000 | 50 to 53; 56 to 64 | 1.4 to 1.6 |
+
+Reading is far from the roofline: one signature and a hash of 96 kB are under 1 ms, and the rest is JSON's tree of values. Each start reads the list that was set and each edition that is kept. So on a list with anchors only those that a peer has stated are kept, and not the last four.
+
+**A silent NAS** beside a list holds a `sync` for 2 s, as any hung mailbox that it can do without does.
+
+## What the builder got wrong
+
+- I first asked the publisher whenever a peer was on a later edition. That would have sent it every device, and not one of each vault.
+- My test of anchors as the last mailboxes left passed without the code for it. On a list of 13, the anchors were among the outer mailboxes anyway. It now has 200 dead ones.
+- I first had a new charter start the serial again. Anchors' history is in serials, so that would have rewritten it.
+
+## What a keeper should do
 
 - A weight is the server's claimed size, held to what probes bear out, with 16 for the smallest machine. A mailbox starts at an eighth, which doubles after 1, 3 and 7 days. No other reweighing is published more than daily.
 - A network is an IPv4 /16 or an IPv6 /32, of the address that was probed. It has at most eight strangers in each role, the oldest. Together they weigh at most a fiftieth of the vouched weight, if there is any.
-- A failing server gets weight 0, and is dropped after a day. One that asks to leave gets `until`, seven days on.
-- Anchors are the oldest vouched mailboxes, about a quarter of the pool. No operator is in two groups if there are three. Each group has a gateway with a `wss://` address if it can, or a browser that slept has no way back.
-- It changes one group at a time, and only for an anchor that is leaving or has been dead for three days, or to grow. It settles the group seven days after the other two have shown that they hold the edition.
+- Anchors are the oldest and largest vouched mailboxes, about a quarter of the pool. No operator is in two groups if there are three. Each group has a `wss://` address if it can, or a browser that slept has no way back.
 - It stores an edition durably before anyone sees it.
-
-### The owner's own servers
-
-They are an act of their own kind, whose body is an unsigned list of up to 16. So `servers set` and a NAS that starts to serve never supersede each other. If two such acts cross, the servers of both are used.
-They are ranked alone, as a further place under the same secrets, and always used. Where the followed list has mailboxes, only that list counts for `sync`, so a NAS that is out of reach fails nobody.
-
-### A pairing code
-
-It still names up to four servers and no list, now as `[[roles, [addresses], token, key]]`. Each has the address at which the sponsor reached it. If the sponsor's edition has gateways with `wss://`, two of the four are those, with that address as a second.
-By arithmetic that adds about 80 characters. The edition comes in the welcome. A newcomer with only the words and a list also tries the anchors of the pairing's place, since its edition may differ.
-
-### Earlier lists
-
-The parser and signed bytes of versions 1 and 2 stay, frozen. Such a list is read as one address for each server, weight 1, all vouched for, and no anchors. `retiring` is draining with no date, and capabilities are found by trying.
-A key that is listed in both roles keeps its address for each. The list is written back in its own version, since its signature needs that. The same publisher may follow it with version 3, and never go back under that key.
-
-## Steps
-
-Each can ship alone, and brings its part of `docs/spec` and `docs/operate/server-lists.md`. Paths are under `internal/`. After the second, steps 3, 4, 5 and 7 can go side by side.
-
-| | Step | Files | Its test |
-|---|---|---|---|
-| 1 | Pin what earlier releases signed | `proto/serverlist/testdata` | lists of each release, with their ranks for fixed secrets |
-| 2 | Read, write and sign version 3, with its charter. Refuse `era` until step 6 | `proto/serverlist`: the old parser to `earlier.go`; new `tree.go`, `charter.go`; `rank.go` from the lab's. `sync/routes/routes.go`, `vault/servers/editions`, `vault/members/trust/servers.go`, `server/servercmd/list.go` and `publish.go`; the charter number in `proto/format/statement.go` | fuzzing; an unknown key survives, is covered and moves nobody; a keeper cannot alter the charter; the lab's tests of rank |
-| 3 | Several addresses, and capabilities | `proto/wire/path.go`, where `Server` must stay comparable and a changed address must not make a new path; `host/paths`; `sync/pairing/meeting.go` | a dead first address costs one short wait |
-| 4 | The owner's own servers | `proto/format`, `vault/members`, `vault/servers/places`, `sync/routes`, `servers.go` at the root | it crosses `servers set`; a thief's is voided |
-| 5 | Editions from any server, as differences; a device that is cut off asks at once | `proto/serverlist/difference.go`, `proto/wire`, `server`, `host/publisher`, `device/follower`, `Due` in `vault/servers/editions` | a false difference changes nothing; the keeper is down |
-| 6 | Anchors, eras and draining | `proto/serverlist/rank.go`, `sync/routes`, `sync/tally`, `sync/reach`, the mailbox's greeting | the property of `sync` across random editions and eras; 7, 30 and 90 days off, in the simulator |
-| 7 | Gateways | the relay, `host/paths`, `sync/routes` | lying gateways |
-| 8 | The keeper. It names anchors only once step 6 is in | a new `server/pool`, `server/servercmd` | 340 processes, with 80% vouched for and the anchors spared |
-
-Put steps 2 and 6 in one release, or that release's devices will refuse every edition that has anchors.
 
 ## Not known
 
-- No real device has run any of this. The anchors' cost in bytes, and their load in a storm, need measuring at step 6.
-- Load is counted in seats, as if all vaults were alike. Ranking was not timed in a browser, nor was checking 1,200 vouches.
-- The model of eras leaves out the naming of the first anchors, and a dead anchor in a second group, which keeps the first from settling.
-  The keeper should stop waiting for one that has been silent for seven days. A miss then needs two of a vault's anchors to be cut off from every later edition, and yet reached by a device.
+- The anchors' load in a storm, and any of this in a browser. Load is counted in seats, as if all vaults were alike.
 - A vouched operator that turns hostile keeps its seats until a person signs a charter, unless the keeper has a proof against it.
+- A newcomer with only the words, and an edition far from its sponsor's, does not try the anchors. The whole code works.
+- In a vault whose only servers are its own, a recovery that removes the device which offered them also stops reading them, and a move to a new vault does not carry them along.
+- Two devices that each replace their offer with other keys, unheard by the other, may for a while count no common mailbox.

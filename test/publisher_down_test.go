@@ -97,3 +97,34 @@ func TestAServerHandsOnAnEditionWhileThePublisherIsDown(t *testing.T) {
 		c.quiet(all...)
 	})
 }
+
+func TestADeviceThatTrailsGetsTheEditionFromAServerOrElseItsPeer(t *testing.T) {
+	t.Parallel()
+	for name, serverHasIt := range map[string]bool{"a server": true, "its peer": false} {
+		subtest(t, name, func(t *testing.T) {
+			c := newCommunity(t, 0, 1)
+			c.edition.Refresh = 8 * time.Minute
+			c.publish()
+			c.enlist(wire.Relay)
+			c.spread()
+			c.list = c.edition.Marshal()
+			all := c.devices(2)
+			c.takeTurns(all...)
+			c.edition.Refresh = time.Hour
+			if c.publish(); serverHasIt {
+				time.Sleep(2 * time.Minute)
+			}
+			ahead, behind := all[0], all[1]
+			ahead.options.Now = func() time.Time { return time.Now().Add(9 * time.Minute) }
+			c.refuse(ahead, c.edition.Relays[0].Addr) // So it has only the publisher to ask, and its peer only the mailbox to meet it at.
+			c.eventually("the edition", func() bool { c.sync(ahead); return c.hasLatest(ahead) })
+			asked := c.asked.Load()
+			if c.sync(behind); c.hasLatest(behind) != serverHasIt {
+				t.Errorf("before its peer could answer, it has the edition: %v", !serverHasIt)
+			}
+			if c.takeTurns(all...); !c.hasLatest(behind) || c.asked.Load() != asked {
+				t.Errorf("it lacks the edition, or has asked the publisher %d times", c.asked.Load()-asked)
+			}
+		})
+	}
+}

@@ -3,7 +3,7 @@
 //
 //	go test ./lab/ranks -run Tables -tables -v
 //
-// [Chosen] and [Anchors] are the design. The model has no network and no devices.
+// [Chosen] and [Anchors] are what the product does, and [Eras] is a design that lost. The model has no network and no devices.
 package ranks
 
 import (
@@ -38,7 +38,7 @@ type Role struct{ Usual, Window, Strangers, MostSeats int }
 // The two roles.
 var (
 	Mailbox = Role{Usual: 3, Window: 6, Strangers: 2, MostSeats: 2}
-	Relay   = Role{Usual: 2, Window: 2, Strangers: 1, MostSeats: 1}
+	Relay   = Role{Usual: 2, Window: 2, Strangers: 1, MostSeats: 1} // The product's window is five, which gives the same first two.
 )
 
 // Vault gives each key a draw that nobody else can predict. Low is good.

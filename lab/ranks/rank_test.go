@@ -159,3 +159,22 @@ func BenchmarkRank(b *testing.B) {
 		}
 	}
 }
+
+func TestTheProductRanksMailboxesAsTheModelDoes(t *testing.T) {
+	for seed := range uint64(50) {
+		pool, list := NewPool(mixed, seed).Servers, new(serverlist.List)
+		for _, s := range pool {
+			traits := serverlist.Traits{Weight: uint16(s.Weight)}
+			if !s.Vouched {
+				traits.Network = fmt.Sprint(s.Network)
+			}
+			list.Mailboxes = append(list.Mailboxes, wire.Server{Key: s.Key, Operator: fmt.Sprint(s.Operator)})
+			list.SetTraits(wire.Mailbox, s.Key, traits)
+		}
+		secret := [32]byte{byte(seed)}
+		same := func(i int, s wire.Server) bool { return pool[i].Key == s.Key }
+		if !slices.EqualFunc(Chosen(pool, Mailbox)(Keyed(secret), len(pool)), list.Rank(secret, wire.Mailbox, len(pool)), same) {
+			t.Fatalf("seed %d: the order differs", seed)
+		}
+	}
+}

@@ -25,6 +25,8 @@ type world struct {
 	links    uint64
 	hardware map[*device]*hardware
 	model    *model.Model
+
+	publisher publisher
 }
 
 // settings are those of the setup command.

@@ -23,14 +23,6 @@ const (
 
 // fetch asks some servers and the publisher, and takes each edition as it comes. The error is the publisher's, unless a server has stood in.
 func (f *Follower) fetch(ctx context.Context, fetch editions.Fetch, servers []wire.Server) (validator string, err error) {
-	ask := func(ctx context.Context, enough int) (later *serverlist.List, answered int) {
-		ctx, cancel := context.WithTimeout(ctx, editionTimeout)
-		defer cancel()
-		if later, answered = publisher.FromServers(ctx, f.dialer, servers, fetch.Own, enough); later != nil && f.take(later) != nil {
-			return nil, 0
-		}
-		return later, answered
-	}
 	var later *serverlist.List
 	var answered int
 	first, stop := context.WithCancel(ctx)
@@ -38,7 +30,7 @@ func (f *Follower) fetch(ctx context.Context, fetch editions.Fetch, servers []wi
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		later, answered = ask(first, 1)
+		later, answered = f.fromServers(first, fetch.Own, servers, 1)
 	}()
 	select {
 	case <-done:
@@ -54,9 +46,18 @@ func (f *Follower) fetch(ctx context.Context, fetch editions.Fetch, servers []wi
 		return validator, err
 	}
 	if f.logger.Warn("the server list's publisher does not answer, so its servers were asked", "error", err); later == nil {
-		ask(ctx, witnesses)
+		f.fromServers(ctx, fetch.Own, servers, witnesses)
 	}
 	return fetch.Validator, nil
+}
+
+func (f *Follower) fromServers(ctx context.Context, own *serverlist.List, servers []wire.Server, enough int) (later *serverlist.List, answered int) {
+	ctx, cancel := context.WithTimeout(ctx, editionTimeout)
+	defer cancel()
+	if later, answered = publisher.FromServers(ctx, f.dialer, servers, own, enough); later != nil && f.take(later) != nil {
+		return nil, 0
+	}
+	return later, answered
 }
 
 func (f *Follower) fromPublisher(ctx context.Context, fetch editions.Fetch) (validator string, err error) {

@@ -64,12 +64,13 @@ func (f *Follower) Follow(c *core.Core) {
 	if f.Fetching() || lists.Serial() == 0 {
 		return
 	}
-	urgent := f.strandedAndDue(c) || lists.Trails()
+	stranded := f.strandedAndDue(c)
 	fetch, due := lists.Due(c.Scheduler.Idle() && !c.Replica.Contact.InTouch())
-	if !due && urgent {
-		fetch, urgent = lists.Fetch()
+	wanted := due
+	if !due && (stranded || lists.Trails()) {
+		fetch, wanted = lists.Fetch()
 	}
-	if !due && !urgent {
+	if !wanted {
 		return
 	}
 	ctx, cancel := context.WithCancel(context.Background())
@@ -77,6 +78,15 @@ func (f *Follower) Follow(c *core.Core) {
 	servers := routes.EditionSources(c.Replica)
 	go func() {
 		defer cancel()
+		if !due && !stranded { // The peer that is ahead has asked the publisher.
+			f.fromServers(ctx, fetch.Own, servers, 1)
+			_ = f.device.Do(func(c *core.Core) error {
+				f.stopFetch = nil
+				c.Replica.AskPeersFor(fetch.Stated)
+				return nil
+			})
+			return
+		}
 		validator, err := f.fetch(ctx, fetch, servers)
 		_ = f.device.Do(func(c *core.Core) error {
 			if f.stopFetch, f.fault, f.passing = nil, err, !due; err != nil {

@@ -15,6 +15,8 @@ import (
 // This file is the form of version 3.
 
 const (
+	currentStart = "{\n  \"version\": 3,"
+
 	maxAddrs = 8
 	maxWords = 16 // capabilities of a server, or features that a list requires
 )

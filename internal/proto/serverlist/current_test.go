@@ -179,7 +179,7 @@ func TestBadListsOfVersion3(t *testing.T) {
 		relay(`"can":[7]`):               "list of texts",
 		relay(`"network":"\u001b"`):      "printable",
 		`{"version":3,"charter":{}}`:     "must be 64 hex",
-		`{"version":3} x`:                "not a valid list",
+		`{"version":3} x`:                "after the closing",
 		strings.Replace(relay(`"token":"t"`), "3,", `3,"url":"http://a/",`, 1): "no server has a token",
 	} {
 		if _, err := Parse([]byte(text)); err == nil || !strings.Contains(err.Error(), want) {

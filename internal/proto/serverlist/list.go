@@ -143,6 +143,9 @@ func parse(data []byte, earlierLimit int) (*List, error) {
 	if bytes.HasPrefix(data, []byte{0xff, 0xfe}) || bytes.HasPrefix(data, []byte{0xfe, 0xff}) {
 		return nil, errors.New("the file is in UTF-16; save it as UTF-8")
 	}
+	if bytes.HasPrefix(data, []byte(currentStart)) { // Each start of a device reads some, and need not first look for the version.
+		return parseCurrent(data)
+	}
 	return parseText(bytes.TrimPrefix(data, []byte(byteOrderMark)), earlierLimit)
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"strconv"
@@ -39,14 +40,14 @@ type object struct {
 
 // readTree reads the one object in some text.
 func readTree(text source) (object, error) {
-	if err := json.Unmarshal(text, new(json.RawMessage)); err != nil {
-		return object{}, text.explain(err)
-	}
 	var value any
 	dec := json.NewDecoder(bytes.NewReader(text))
 	dec.UseNumber()
 	if err := dec.Decode(&value); err != nil {
-		return object{}, err
+		return object{}, text.explain(err)
+	}
+	if _, err := dec.Token(); !errors.Is(err, io.EOF) {
+		return object{}, text.errorAt(dec.InputOffset(), errors.New("unexpected text after the closing }"))
 	}
 	r := &reader{text: text}
 	root := r.object(r.plain(value, nil), nil)

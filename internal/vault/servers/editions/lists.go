@@ -189,9 +189,16 @@ func (el *Lists) Follow(list *serverlist.List) error {
 	e := el.current
 	e.Kept[len(e.Kept)-1].Left = el.age()
 	e.Kept = append(e.Kept, Edition{Packed: list.Pack(), List: list})
+	// Each is read at every start. Where all peers count anchors, an earlier one only helps to find a backlog, so fewer will do.
+	from, anchored := list.AnchoredFrom()
+	anchored = anchored && !el.peers.Any(func(p *peers.Peer) bool { return list.SerialOf(p.Stated.Edition) < from })
 	var kept []Edition
 	for i, k := range e.Kept {
-		if e.recent(i) || el.peers.Any(func(p *peers.Peer) bool { return e.statedBy(p) == i }) {
+		needed := e.recent(i) || el.peers.Any(func(p *peers.Peer) bool { return e.statedBy(p) == i })
+		if anchored {
+			needed = k.List == list || el.peers.Any(func(p *peers.Peer) bool { return e.index(p) == i })
+		}
+		if needed {
 			kept = append(kept, k)
 		}
 	}

@@ -3,12 +3,14 @@ package editions_test
 import (
 	"bytes"
 	"crypto/ed25519"
+	"slices"
 	"testing"
 	"time"
 
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/replica/replicatest"
+	"keystead.example/keystead/internal/vault/servers/places"
 )
 
 func edition(publisher byte, day int) *serverlist.List {
@@ -55,5 +57,30 @@ func TestOneDeviceAsksThePublisherUnlessAnotherIsCutOff(t *testing.T) {
 	replicatest.Meet(all...)
 	if asking(false) != 1 || asking(true) != len(all) {
 		t.Errorf("%d ask, and %d if they are cut off", asking(false), asking(true))
+	}
+}
+
+func TestWithAnchorsOnlyTheEditionsThatPeersHaveStatedAreKept(t *testing.T) {
+	v, all := replicatest.NewVault(t, 2)
+	list := edition(1, 1)
+	for group := range uint8(serverlist.AnchorGroups) {
+		list.Mailboxes = append(list.Mailboxes, wire.Server{Addr: "anchor.invalid:1", Key: wire.Key{9, group}})
+		v.OK(list.StartAnchor(wire.Key{9, group}, group+1))
+	}
+	next := func() *serverlist.List {
+		list = list.Clone()
+		list.Sign(ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, ed25519.SeedSize)), time.Time{})
+		return list
+	}
+	v.OK(all[0].ReplaceServers(next().Marshal()))
+	stated := list.Serial
+	replicatest.Meet(all...)
+	for range 5 {
+		v.OK(all[0].TakeEdition(next()))
+	}
+	earlier, _ := all[0].Places.EarlierLists()
+	earlier = slices.DeleteFunc(earlier, func(l places.EarlierList) bool { return l.Replaced != nil })
+	if len(earlier) != 1 || earlier[0].Serial != stated {
+		t.Errorf("it keeps %d earlier editions", len(earlier))
 	}
 }
