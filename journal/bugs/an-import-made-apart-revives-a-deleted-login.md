@@ -20,8 +20,17 @@ No note is left for an item of which another record stays in use. The note kills
 | Count an item's digests in the list of imported IDs against its records | The merge of one record would depend on another, under keys that may come later. A row has no digest at all |
 | Leave a deleted twin in the record's family | Its ID is a digest of the path, user name and address, with no key. It would also miss an item that was renamed between the exports |
 
-**Cost.** A note for each purged item, for good. Each change to the notes takes one pass over the records, and while there are any, so does loading.
+**Cost.** A note for each purged item, for good. A purge takes two passes over the records, and while there is a note, a load takes one.
+`BenchmarkPurgeOfAnImportedItem` has 30,000 records of one import. These are three runs on four cores of a busy machine, where a load with no note took 109 to 135 ms.
 
-**Not covered.** A CSV row has no ID, and [comes back even with no crossing](../../docs/security.md). A purge by release 0.7.0 has no note, since its imports kept no IDs.
+| Each record is checked by | A purge, ms | A load after it, ms |
+|---|--:|--:|
+| Its sorted heads | 205 (one run) | 241 to 252 |
+| Its marks, read in place | 97 to 128 | 177 to 217 |
+| The same, unless it came with the purged record's import (built) | 18 to 30 | 129 to 142 |
 
-**Tests.** `crossed_purge_test.go`, in `internal/vault/records/transfer`. `TestAFirstImportThatCrossesAPurgeIsAConflict` fails without the note.
+A vault with purges from several imports should be back at the second row; that was not measured.
+
+**Not covered.** As with a crossed delete, `get` prints the password with no warning: `status` and `conflicts` tell. A CSV row has no ID, and [comes back even with no crossing](../../docs/security.md). A purge by release 0.7.0 has no note, since its imports kept no IDs.
+
+**Tests.** `crossed_purge_test.go`, in `internal/vault/records/transfer`. `TestAFirstImportThatCrossesAPurgeIsAConflict` fails without the note. The transcript `import_crossed_purge` has the real commands.

@@ -106,3 +106,20 @@ func BenchmarkWholeVault(b *testing.B) {
 		})
 	}
 }
+
+// Each purge of an imported item has the records of other imports looked at again, and so has a load after one. Here there are none.
+func BenchmarkPurgeOfAnImportedItem(b *testing.B) {
+	d, entries := recordstest.NewDevice(b, 1), recordstest.SampleEntries(30000)
+	for i := range entries {
+		entries[i].Source = transfer.Source{Product: "other", ID: fmt.Sprint(i)}
+	}
+	d.Load(entries...)
+	b.Run("load before", func(b *testing.B) { benchLoad(b, d.Batches) })
+	paths := d.Paths(false)
+	b.Run("purge", func(b *testing.B) {
+		for ; b.Loop(); paths = paths[1:] {
+			d.Purge(paths[0])
+		}
+	})
+	b.Run("load after", func(b *testing.B) { benchLoad(b, d.Batches) })
+}

@@ -15,11 +15,30 @@ import (
 type purgedItems struct {
 	keys  []string
 	notes map[string]Write
+	// imports has the ImportOf each purged record.
+	imports map[string]bool
+}
+
+// purgedKeySize is the length of the key, with which a note's value begins.
+const purgedKeySize = 8
+
+// ImportOf returns the random half of a record's ID, which all that one import adds share. They are of different items,
+// so most vaults need not look at most records.
+func ImportOf(r *Merged) string {
+	if r.twins != nil {
+		return ""
+	}
+	return codec.NumberValue(r.id)[4:]
+}
+
+// onlyOf reports whether all the notes are of records that came with r.
+func (p purgedItems) onlyOf(r *Merged) bool {
+	return len(p.imports) == 0 || len(p.imports) == 1 && r.twins == nil && p.imports[ImportOf(r)]
 }
 
 // PurgedItemCell is the note for an item, under a key.
 func PurgedItemCell(key, item string) codec.Cell {
-	digest := codec.Derive("keystead purged item 1", append(codec.AppendList(nil, key, 1), item...))
+	digest := codec.Derive("keystead purged item 1", append(codec.AppendList(make([]byte, 0, 128), key, 1), item...))
 	return codec.Cell{Key: string(TagPurgedItem) + codec.NumberValue(digest), Value: key}
 }
 
@@ -52,9 +71,24 @@ func (h Heads) ItemsWithIDs() (items []string) {
 	return items
 }
 
+// HasMarkOf reports whether any live mark of a record is of an item that passes. It spares most records the sorting of their heads.
+func (r *Merged) HasMarkOf(pass func(item string) bool) bool {
+	var w codec.Cell
+	for _, c := range r.live {
+		in := codec.Reader{Rest: c.raw}
+		for range in.Header().Count {
+			w = codec.Cell{}
+			if in.Fill(&w); w.Key == codec.KeySource && len(w.Value) > codec.SourceItemAt && pass(w.Value[codec.SourceItemAt:]) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // CrossedPurge returns, as a delete, the purge that a record's import has crossed, unless its state is in conflict anyway.
 func (s *State) CrossedPurge(r *Merged) (purge Write, crossed bool) {
-	if len(s.purgedItems.keys) == 0 || !r.Active() {
+	if s.purgedItems.onlyOf(r) || !r.Active() || !r.HasMarkOf(func(item string) bool { return s.PurgesOf(item) != nil }) {
 		return purge, false
 	}
 	h := r.Heads(make(Heads, 0, 16))
@@ -68,11 +102,12 @@ func (s *State) CrossedPurge(r *Merged) (purge Write, crossed bool) {
 
 // readPurgedItems follows a change to the notes, in each record that has been entered.
 func (s *State) readPurgedItems() {
-	before, now := s.purgedItems, purgedItems{notes: map[string]Write{}}
+	before, now := s.purgedItems, purgedItems{notes: map[string]Write{}, imports: map[string]bool{}}
 	for of := range s.Notes().ByKey() {
-		if w := of[0]; w.Key[0] == TagPurgedItem && !w.Unset() {
-			if now.notes[w.Key] = w; !slices.Contains(now.keys, w.Value) {
-				now.keys = append(now.keys, w.Value)
+		if w := of[0]; w.Key[0] == TagPurgedItem && len(w.Value) >= purgedKeySize {
+			key := w.Value[:purgedKeySize]
+			if now.notes[w.Key], now.imports[w.Value[purgedKeySize:]] = w, true; !slices.Contains(now.keys, key) {
+				now.keys = append(now.keys, key)
 			}
 		}
 	}

@@ -2,7 +2,6 @@ package edit
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"keystead.example/keystead/internal/vault/records"
@@ -22,10 +21,10 @@ func (e *Editor) WantItems(items ...string) {
 
 // emitItemNotes comes last in a draft. An item of which the owner keeps another record is not noted as purged.
 func (e *Editor) emitItemNotes() {
-	items := map[string]bool{}
+	items := map[string]string{} // with the import that brought each
 	for r := range e.purged {
 		for _, item := range r.Heads(nil).ItemsWithIDs() {
-			items[item] = true
+			items[item] = max(items[item], records.ImportOf(r))
 		}
 	}
 	if len(items)+len(e.endedNotes) == 0 {
@@ -36,8 +35,10 @@ func (e *Editor) emitItemNotes() {
 	}
 	var writes []Staged
 	notes, key := e.State.Notes(), cmp.Or(e.State.PurgedItemsKey(), codec.NumberValue(codec.Derive("keystead purged items 1", e.Salt())))
-	for item := range maps.Keys(items) {
-		writes = append(writes, Over(notes, records.PurgedItemCell(key, item)))
+	for item, brought := range items {
+		note := records.PurgedItemCell(key, item)
+		note.Value += brought
+		writes = append(writes, Over(notes, note))
 	}
 	for _, ended := range slices.Compact(slices.Sorted(slices.Values(e.endedNotes))) {
 		writes = append(writes, Over(notes, codec.UnsetCell(ended)))
@@ -45,14 +46,17 @@ func (e *Editor) emitItemNotes() {
 	e.Emit(e.Header(records.NotesRecord, 1), writes, nil)
 }
 
-func (e *Editor) dropKeptItems(items map[string]bool) {
-	var h records.Heads
+func (e *Editor) dropKeptItems(items map[string]string) {
+	imports := map[string]bool{}
+	for _, brought := range items {
+		imports[brought] = true
+	}
+	isPurged := func(item string) bool { _, is := items[item]; return is }
 	for r := range e.State.AllShown() {
-		if !r.Active() || e.purged[r] {
+		if !r.Active() || e.purged[r] || len(imports) == 1 && !imports[""] && imports[records.ImportOf(r)] || !r.HasMarkOf(isPurged) {
 			continue
 		}
-		h = r.Heads(h[:0])
-		for _, item := range h.ItemsWithIDs() {
+		for _, item := range r.Heads(nil).ItemsWithIDs() {
 			delete(items, item)
 		}
 	}

@@ -95,6 +95,16 @@ func TestAnItemThatTheOwnerKeepsOrBringsBackIsNoConflict(t *testing.T) {
 	wantStates(d)
 }
 
+func TestAPurgeOfAnotherItemHidesNoCrossing(t *testing.T) {
+	a, b := crossPurge(t, item(10, "one"), func(*recordstest.Device) {})
+	other := item(10, "other")
+	other.Path, other.Source.ID = "other", "item-2"
+	b.Load(other)
+	b.Purge("other")
+	recordstest.Meet(a, b)
+	wantStates(a, "@state kept", "@state deleted")
+}
+
 func TestAnUndonePurgeOfAnImportedItemIsNoConflict(t *testing.T) {
 	d := recordstest.NewDevice(t, 1)
 	d.Load(item(10, "one"))
