@@ -57,18 +57,28 @@ func (v *Vault) logins(address string, httpAuth bool) ([]Record, error) {
 		return nil, errs.Also(err, ErrInvalid)
 	}
 	page.HTTPAuth, page.Now = httpAuth, v.driver.Now()
+	var found []Record
+	narrow := func(bases []records.Base, batches []records.Batch) *records.State {
+		return records.LoadSite(bases, batches, page)
+	}
+	if v.driver.Glance(narrow, func(s *records.State) { found = v.loginsIn(s, page) }) {
+		return found, nil
+	}
 	if err := v.driver.Survey(func(s *records.State) []driver.Stepper { return []driver.Stepper{driver.StepFunc(s.IndexSites)} }, nil); err != nil {
 		return nil, err
 	}
-	return driver.Query(v.driver, func(s *records.State) ([]Record, error) {
-		shared := v.sharedDoubts()
-		return lists.Map(s.Logins(page), func(l records.Login) Record {
-			r := v.wholeRecord(l.Record, shared)
-			r.Mixed, r.Sides = l.Mixed, lists.Map(l.Sides, func(side records.Side) Side {
-				of := v.publicValue(side.Of)
-				return Side{side.Fields, of.Device, of.Time}
-			})
-			return r
-		}), nil
+	return driver.Query(v.driver, func(s *records.State) ([]Record, error) { return v.loginsIn(s, page), nil })
+}
+
+// loginsIn must be called under the lock.
+func (v *Vault) loginsIn(s *records.State, page site.Page) []Record {
+	shared := v.sharedDoubts()
+	return lists.Map(s.Logins(page), func(l records.Login) Record {
+		r := v.wholeRecord(l.Record, shared)
+		r.Mixed, r.Sides = l.Mixed, lists.Map(l.Sides, func(side records.Side) Side {
+			of := v.publicValue(side.Of)
+			return Side{side.Fields, of.Device, of.Time}
+		})
+		return r
 	})
 }

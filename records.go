@@ -193,7 +193,10 @@ func (v *Vault) Get(path string) (Record, error) {
 
 // Inspect is Get for any path that List gives, the trash included.
 func (v *Vault) Inspect(path string) (r Record, err error) {
-	if v.driver.Glance(path, func(s *records.State) { r, err = v.inspect(s, path) }) {
+	narrow := func(bases []records.Base, batches []records.Batch) *records.State {
+		return records.LoadPath(bases, batches, path)
+	}
+	if v.driver.Glance(narrow, func(s *records.State) { r, err = v.inspect(s, path) }) {
 		return r, errs.Public(err)
 	}
 	return driver.Query(v.driver, func(s *records.State) (Record, error) { return v.inspect(s, path) })

@@ -2,11 +2,14 @@ package kit
 
 import (
 	"fmt"
+	"iter"
+	"maps"
 	"slices"
 	"time"
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/strength"
+	"keystead.example/keystead/internal/parallel"
 )
 
 // The kinds of Risk, the most urgent first.
@@ -47,12 +50,18 @@ func Audit(passwords []keystead.FieldValue, now time.Time) []Risk {
 	for _, p := range passwords {
 		u := uses[p.Value]
 		if u == nil {
-			u = &use{weak: IsWeak(p.Value)}
+			u = new(use)
 			uses[p.Value] = u
 		}
 		u.paths = append(u.paths, p.Path)
 		u.knownTo, u.maybeKnownTo = union(u.knownTo, p.KnownTo), union(u.maybeKnownTo, p.MaybeKnownTo)
 	}
+	// Judging a password takes far longer than all the rest.
+	parallel.Share(slices.Collect(maps.Keys(uses)), len(uses)/64+1, func(share iter.Seq2[int, string]) {
+		for _, password := range share {
+			uses[password].weak = IsWeak(password)
+		}
+	})
 	var exposed, reused, weak, old []Risk
 	for _, p := range passwords {
 		u := uses[p.Value]

@@ -19,13 +19,7 @@ import (
 type tree []string
 
 func (a *app) tree() (paths tree, err error) {
-	records, err := call(a, ops.List, true)
-	for _, r := range records {
-		if !r.Trashed {
-			paths = append(paths, r.Path)
-		}
-	}
-	return paths, err
+	return call(a, ops.SearchPaths, "") // Every record outside the trash has all of no words.
 }
 
 // isFolder reports whether a name stands for a folder. A record of that very name comes first.

@@ -116,16 +116,26 @@ func (d *Driver) AwaitRecordsUntil(ctx context.Context) bool {
 	return err == nil
 }
 
-// Glance is as in package replica.
-func (d *Driver) Glance(path string, read func(*records.State)) bool {
-	var began *core.Core
+// Glance is as in package aside.
+func (d *Driver) Glance(narrow records.Narrow, read func(*records.State)) bool {
+	c := d.coreToGlanceAt()
+	return c != nil && c.Replica.Aside.Glance(d.turnsOf(c), narrow, read)
+}
+
+// ReadAhead is as in package aside.
+func (d *Driver) ReadAhead() bool {
+	c := d.coreToGlanceAt()
+	return c != nil && c.Replica.Aside.ReadAhead(d.turnsOf(c))
+}
+
+func (d *Driver) coreToGlanceAt() (began *core.Core) {
 	_ = d.View(func(c *core.Core) error {
 		if !c.Replica.Carried.HandingOver() { // Only Shown has the stranded edits.
 			began = c
 		}
 		return nil
 	})
-	return began != nil && began.Replica.Aside.Glance(d.turnsOf(began), path, read)
+	return began
 }
 
 // Stepper is a survey of the records.

@@ -46,6 +46,7 @@ func (r *Reader) Close() {
 // frozen is a device on a snapshot.
 type frozen struct {
 	device          *driver.Driver
+	chunks          *keptChunks
 	outdated        func() bool
 	seemsRolledBack bool
 }
@@ -74,9 +75,9 @@ func freeze(ctx context.Context, o driver.Options, damaged bool) (*frozen, error
 	if snapshot == nil {
 		return nil, err
 	}
-	f := &frozen{outdated: snapshot.Outdated}
+	f := &frozen{outdated: snapshot.Outdated, chunks: &keptChunks{Snapshot: snapshot}}
 	if err == nil && !damaged {
-		f.device, f.seemsRolledBack, err = driver.OpenSnapshot(o, snapshot)
+		f.device, f.seemsRolledBack, err = driver.OpenSnapshot(o, f.chunks)
 	}
 	if err == nil && damaged || errors.Is(err, kv.ErrDamaged) {
 		f.device, f.outdated, err = driver.OpenDamaged(o, snapshot)
@@ -84,17 +85,19 @@ func freeze(ctx context.Context, o driver.Options, damaged bool) (*frozen, error
 	return f, err
 }
 
-// Unlock merges the records at once, since the app may erase the checkpoint that they start from.
+// Unlock reads the records at once, since the app may erase the checkpoint that they start from. It leaves
+// merging them to the first read, which may need only a few.
 func (r *Reader) Unlock(open func(*driver.Driver) error) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for try := range readerTries {
-		d := r.Device()
+		f := r.current.Load()
+		d := f.device
 		err := open(d)
 		if err == nil {
 			err = d.View(func(c *core.Core) error { c.Replica.ShowHandOver(); return c.Replica.Err() })
 		}
-		if err == nil {
+		if err == nil && !f.chunks.keepDuring(d.ReadAhead) {
 			err = d.Read(func(*records.State) error { return nil })
 		}
 		damaged := try == 0 && errors.Is(err, kv.ErrDamaged) // Only merging reads the snapshot.

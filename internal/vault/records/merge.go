@@ -201,7 +201,7 @@ type State struct {
 	scratch []byte
 	heads   Heads
 	loading *loading
-	// only is nil unless the State was made by LoadPath.
+	// only is nil unless the State was made by LoadPath or LoadSite.
 	only *sieve
 	// toVisit has the first record of each family, and again after each change that bears on it; see walk.go.
 	toVisit []*Merged

@@ -10,14 +10,19 @@ import (
 	"keystead.example/keystead/internal/names"
 	"keystead.example/keystead/internal/parallel"
 	"keystead.example/keystead/internal/vault/records/codec"
+	"keystead.example/keystead/internal/vault/site"
 )
 
 // Families merge apart from each other. So a program that reads one record and ends need merge only those that have ever
 // named its path. Finding them reads each change's keys, but hashes, checks and indexes none of the others.
 
+// Narrow merges only the records that one read needs, as LoadPath does, or returns nil.
+type Narrow func([]Base, []Batch) *State
+
 // sieve picks the families to merge.
 type sieve struct {
-	path     string // in its normal spelling
+	paths    []string // in their normal spelling
+	hosts    []string // it also picks the families that have ever had an address at one of these, or a pattern
 	families map[codec.Family]bool
 	chosen   bool // all of them have been found
 	// tangled says that a change goes by an ID which is only claimed, and so may bear on another family, or that a part cannot be read alone.
@@ -28,23 +33,55 @@ type sieve struct {
 
 // LoadPath is Load for a State that can answer Get, HeldAt and Origins for one path, and MovedTo, Purges and Newer. It returns nil if that takes a full merge.
 func LoadPath(bases []Base, batches []Batch, path string) *State {
+	return loadNarrow(bases, batches, []string{path}, nil)
+}
+
+// maxSitePaths is the number of a site's records from which sifting by their paths is no quicker than a full merge.
+const maxSitePaths = 64
+
+// LoadSite is LoadPath for a State that can also answer Logins for one page.
+func LoadSite(bases []Base, batches []Batch, page site.Page) *State {
+	found := loadNarrow(bases, batches, nil, page.Hosts())
+	if found == nil {
+		return nil
+	}
+	// A login's name and doubts depend on the other records at its path.
+	var paths []string
+	for _, host := range append(page.Hosts(), anyHost) {
+		for _, r := range found.indexedSites()[host] {
+			paths = append(paths, r.path)
+		}
+	}
+	if paths = slices.Compact(slices.Sorted(slices.Values(paths))); len(paths) == 0 {
+		return found
+	} else if len(paths) > maxSitePaths {
+		return nil
+	}
+	return loadNarrow(bases, batches, paths, nil)
+}
+
+func loadNarrow(bases []Base, batches []Batch, paths, hosts []string) *State {
 	// The names of records that have no path to themselves depend on others.
-	if len(bases) > 1 || path == NamelessPath || strings.Contains(path, "~") {
+	if len(bases) > 1 || slices.ContainsFunc(paths, func(path string) bool { return path == "" || path == NamelessPath || strings.Contains(path, "~") }) {
 		return nil
 	}
 	bases = slices.Clone(bases)
-	only := choose(bases, batches, names.Normal(path))
+	wanted := sieve{hosts: hosts}
+	for _, path := range paths {
+		wanted.paths = append(wanted.paths, names.Normal(path))
+	}
+	only := choose(bases, batches, wanted)
 	if only.tangled {
 		return nil
 	}
-	var wanted []Batch
+	var some []Batch
 	for _, b := range batches {
 		if only.mayWant(b.Body) {
 			b.only = only
-			wanted = append(wanted, b)
+			some = append(some, b)
 		}
 	}
-	s, _, err := Hindsight{}.begin(bases, wanted, only)
+	s, _, err := Hindsight{}.begin(bases, some, only)
 	if err != nil {
 		return nil
 	}
@@ -52,8 +89,8 @@ func LoadPath(bases []Base, batches []Batch, path string) *State {
 	return s
 }
 
-// choose finds the families for a path, on all processors. It leaves a base only the parts that may bear on them.
-func choose(bases []Base, batches []Batch, path string) *sieve {
+// choose finds the families that a sieve picks, on all processors. It leaves a base only the parts that may bear on them.
+func choose(bases []Base, batches []Batch, empty sieve) *sieve {
 	var parts [][]byte
 	for _, base := range bases {
 		if parts = base.Parts; parts == nil {
@@ -64,7 +101,7 @@ func choose(bases []Base, batches []Batch, path string) *sieve {
 	parallel.Share(each, len(each), func(share iter.Seq2[int, sieve]) {
 		for i := range share {
 			v := &each[i]
-			if v.path, v.lowest = path, math.MaxUint32; i < len(parts) {
+			if v.paths, v.hosts, v.lowest = empty.paths, empty.hosts, math.MaxUint32; i < len(parts) {
 				v.readPart(parts[i])
 			} else {
 				v.mayWant(batches[i-len(parts)].Body)
@@ -112,7 +149,7 @@ func (v *sieve) wants(c *Change) bool {
 	v.tangled = v.tangled || c.unproven || c.alias != nil
 	v.lowest, v.highest = min(v.lowest, codec.FamilyOf(h.Record)), max(v.highest, codec.FamilyOf(h.Record))
 	for range h.Count {
-		if w := r.Cell(); w.Key == codec.KeyPurge || w.Value != "" && v.mayName(w.Hint()) {
+		if w := r.Cell(); w.Key == codec.KeyPurge || w.Value != "" && (v.mayName(w.Hint()) || v.mayFill(w)) {
 			if v.families == nil {
 				v.families = map[codec.Family]bool{}
 			}
@@ -122,13 +159,21 @@ func (v *sieve) wants(c *Change) bool {
 	return false
 }
 
-// mayName reports whether a path is the one wanted, or could be the name of a rival for that.
+// mayName reports whether a path is one that is wanted, or could be the name of a rival for that.
 func (v *sieve) mayName(path string) bool {
-	if path == "" {
+	if path == "" || len(v.paths) == 0 {
 		return false
 	}
-	rest, ok := strings.CutPrefix(names.Normal(path), v.path)
-	return ok && (rest == "" || rest[0] == '~')
+	path, _, _ = strings.Cut(names.Normal(path), "~")
+	return slices.Contains(v.paths, path)
+}
+
+func (v *sieve) mayFill(w codec.Cell) bool {
+	if v.hosts == nil || w.Key == "" { // The change has not been checked.
+		return false
+	}
+	host := indexedHost(w)
+	return host == anyHost || host != "" && slices.Contains(v.hosts, host)
 }
 
 func (v *sieve) mayWant(body []byte) (wanted bool) {

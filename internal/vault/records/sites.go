@@ -23,15 +23,32 @@ func (x *siteIndex) add(r *Merged) {
 		return
 	}
 	for _, w := range r.Heads(make(Heads, 0, 16)) {
-		saved, _ := w.address()
-		host := saved.Host()
-		if w.Key[0] == codec.TagField && !w.Unset() && site.IsPattern(w.Key[1:]) {
-			host = anyHost
-		}
-		if host != "" {
+		if host := indexedHost(w.Cell); host != "" && !w.Unset() {
+			host = strings.Clone(host)
 			x.hosts[r], x.byHost[host] = append(x.hosts[r], host), append(x.byHost[host], r)
 		}
 	}
+}
+
+// indexedHost returns the host under which a write lists its record, if any.
+func indexedHost(w codec.Cell) string {
+	switch {
+	case w.Key[0] != codec.TagField:
+		return ""
+	case site.IsField(w.Key[1:]):
+		saved, _ := site.Parse(w.Value)
+		return saved.Host()
+	case site.IsPattern(w.Key[1:]):
+		return anyHost
+	}
+	return ""
+}
+
+func (s *State) indexedSites() map[string][]*Merged {
+	for !s.bySite.built {
+		s.IndexSites()
+	}
+	return s.bySite.byHost
 }
 
 // anyHost stands in the index for the hosts of a pattern.
@@ -67,13 +84,9 @@ func (h Heads) allow(page site.Page) (distance int, ok bool) {
 // Logins returns the records outside the trash and the archive whose addresses and rules, shown or in conflict, give a page
 // their logins. Those for the nearest host come first, and equals are in order of path.
 func (s *State) Logins(page site.Page) (out []Login) {
-	x := &s.bySite
-	for !x.built {
-		s.IndexSites()
-	}
 	tried, distances := map[*Merged]bool{}, map[string]int{}
 	for _, host := range append(page.Hosts(), anyHost) {
-		for _, r := range x.byHost[host] {
+		for _, r := range s.indexedSites()[host] {
 			if tried[r] {
 				continue
 			}

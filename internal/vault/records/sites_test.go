@@ -20,7 +20,7 @@ func TestLoginsFollowEveryChange(t *testing.T) {
 	property.Check(t, func(t *rapid.T) {
 		devices := []*recordstest.Device{recordstest.NewDevice(t, 1), recordstest.NewDevice(t, 2)}
 		path := func() string { return rapid.SampledFrom([]string{"x", "y", "z"}).Draw(t, "path") }
-		field := func() string { return rapid.SampledFrom([]string{"url", "url2", "notes"}).Draw(t, "field") }
+		field := func() string { return rapid.SampledFrom([]string{"url", "url2", "notes", "password"}).Draw(t, "field") }
 		address := func() string { return rapid.SampledFrom(addresses).Draw(t, "address") }
 		for range 30 {
 			d := rapid.SampledFrom(devices).Draw(t, "device")
@@ -49,6 +49,14 @@ func TestLoginsFollowEveryChange(t *testing.T) {
 			default:
 				page := recordstest.Must(site.Parse(rapid.SampledFrom(addresses[:4]).Draw(t, "page")))
 				recordstest.Equal(t, "logins", slices.Sorted(slices.Values(lists.Map(d.Logins(site.Page{Site: page}), func(l records.Login) string { return l.Path }))), loginsByScan(d.State, page))
+				var bases []records.Base
+				if cut := rapid.IntRange(0, len(d.Batches)).Draw(t, "checkpoint"); cut > 0 {
+					bases = append(bases, recordstest.Checkpoint(t, d.Batches[:cut]))
+				}
+				tail, at := recordstest.Above(d.Batches, bases...), site.Page{Site: page}
+				if few := records.LoadSite(bases, tail, at); few != nil {
+					recordstest.Equal(t, "logins from a few records", few.Logins(at), recordstest.Load(t, tail, bases...).Logins(at))
+				}
 			}
 		}
 	})
@@ -77,4 +85,19 @@ func TestAListedSiteIsNoPartOfAPassword(t *testing.T) {
 	for address, want := range map[string]string{"mysql://root:a@secret#1@db.test/x": "", "mysql://root:a@b@db.test/x": "db.test", "a.test/@ann?key=1": "a.test"} {
 		recordstest.Equal(t, address, records.Record{Address: address}.Site(), want)
 	}
+}
+
+func TestOneSiteMergesOnlyItsLoginsAndTheirNamesakes(t *testing.T) {
+	a, b := recordstest.NewDevice(t, 1), recordstest.NewDevice(t, 2)
+	a.Set("other", "url", "https://other.test")
+	a.Set("bank", "url", "HTTPS://Bank.Test/login")
+	a.Set("any", site.FieldPattern, `^https://www\.bank\.test/`)
+	b.Set("savings", "password", "x")
+	b.Move("savings", "bank")
+	recordstest.Meet(a, b)
+	page := recordstest.Must(site.ParsePage("https://www.bank.test/"))
+	few := records.LoadSite(nil, a.Batches, page)
+	recordstest.Equal(t, "logins", few.Logins(page), a.Logins(page))
+	recordstest.Equal(t, "found", len(few.Logins(page)), 2)
+	recordstest.Equal(t, "records merged", few.RecordIDs(), 3)
 }

@@ -21,6 +21,9 @@ var hostAndPort = sync.OnceValue(func() *regexp.Regexp {
 // Mask returns an address with mask in place of all but its scheme, host and port, since nothing says which of the rest is a secret.
 // It need not be given a valid address, and hides the host too if that may be part of a password.
 func Mask(address, mask string) string {
+	if !strings.Contains(address, "\n") {
+		return maskLine(address, mask)
+	}
 	lines := strings.Split(address, "\n")
 	for i, line := range lines {
 		lines[i] = maskLine(line, mask)
@@ -34,7 +37,7 @@ func maskLine(address, mask string) string {
 		shown, rest = before+"://", after
 	}
 	host, tail := rest, ""
-	if end := strings.IndexFunc(rest, func(r rune) bool { return strings.ContainsRune(`/?#\`, r) || unicode.IsSpace(r) }); end >= 0 {
+	if end := strings.IndexFunc(rest, func(r rune) bool { return r == '/' || r == '?' || r == '#' || r == '\\' || unicode.IsSpace(r) }); end >= 0 {
 		host, tail = rest[:end], rest[end:]
 	}
 	// People do not escape their passwords, so one may run from a colon to any later "@".
@@ -46,7 +49,7 @@ func maskLine(address, mask string) string {
 		user, host = mask+"@", host[at+1:]
 	}
 	switch {
-	case !hostAndPort().MatchString(host):
+	case !isPlainHost(host) && !hostAndPort().MatchString(host):
 		return shown + mask
 	case strings.TrimSpace(tail) == "" || tail == "/":
 		return shown + user + host + tail

@@ -109,6 +109,26 @@ func isAlphanumeric(r rune) bool {
 
 // canonicalHost returns the one spelling of a host, or "" if it is none.
 func canonicalHost(host string) string {
+	if isPlainHost(host) {
+		return host
+	}
+	return mapHost(host)
+}
+
+// isPlainHost reports whether a host is in its one spelling already, as nearly all are. Mapping it would take most of a listing's time.
+func isPlainHost(host string) bool {
+	last := byte('.')
+	for i := range len(host) {
+		c := host[i]
+		if plain := 'a' <= c && c <= 'z' || '0' <= c && c <= '9' || (c == '.' || c == '-') && c != last; !plain { // "xn--" begins another script.
+			return false
+		}
+		last = c
+	}
+	return last != '.' && len(host) <= maxHost
+}
+
+func mapHost(host string) string {
 	if len(host) > 2 && host[0] == '[' && host[len(host)-1] == ']' {
 		ip, err := netip.ParseAddr(host[1 : len(host)-1])
 		if err != nil || !ip.Is6() || ip.Zone() != "" {

@@ -26,25 +26,10 @@ func (aw *Work) Glanced() *records.State {
 }
 
 // Glance serves the first read after an unlock without merging the vault, since that read is often the only one. It
-// calls read, in a turn, with records that are right for one path. It reports false if the caller must use Shown.
-func (aw *Work) Glance(turn txn.Turn, path string, read func(*records.State)) (done bool) {
-	var active []*checkpoint.Checkpoint
-	var nodes []*history.Node
-	var pos uint64
-	var guarded txn.Turn
-	turn(func() {
-		if aw.replica.Review(); aw.mergesAside() && !aw.glance.tried && !aw.usesUnchecked() && aw.status.Unread() == (status.Unread{}) {
-			aw.glance.tried, active, nodes, pos, guarded = true, aw.checkpoints.Active(), aw.lineage.Outside(aw.checkpoints.Active()), aw.local.Pos, aw.untilOvertaken(turn)
-		}
-	})
-	if guarded == nil {
-		return false
-	}
-	from, err := aw.reader.ReadAside(guarded, aw.checkpoints.Applier).Inputs(active, nodes)
-	if err != nil || from.Unreadable > 0 {
-		return false
-	}
-	state := records.LoadPath(from.Bases, from.Batches, path)
+// calls read, in a turn, with the records that narrow gives. It reports false if the caller must use Shown.
+func (aw *Work) Glance(turn txn.Turn, narrow records.Narrow, read func(*records.State)) (done bool) {
+	var state *records.State
+	pos, guarded := aw.readForGlance(turn, true, func(bases []records.Base, batches []records.Batch) { state = narrow(bases, batches) })
 	if state == nil || state.Newer() {
 		return false
 	}
@@ -56,6 +41,29 @@ func (aw *Work) Glance(turn txn.Turn, path string, read func(*records.State)) (d
 		}
 	})
 	return done
+}
+
+// ReadAhead reads and checks all that a Glance or a merge would, and merges nothing. It reports false if only Shown can do that.
+func (aw *Work) ReadAhead(turn txn.Turn) (done bool) {
+	aw.readForGlance(turn, false, func([]records.Base, []records.Batch) { done = true })
+	return done
+}
+
+// readForGlance calls use with the vault's contents, unless they need more than reading. It returns the log's position then, and turns that run only while nothing has overtaken it.
+func (aw *Work) readForGlance(turn txn.Turn, usesUpTheTry bool, use func([]records.Base, []records.Batch)) (pos uint64, guarded txn.Turn) {
+	var active []*checkpoint.Checkpoint
+	var nodes []*history.Node
+	turn(func() {
+		if aw.replica.Review(); aw.mergesAside() && !aw.glance.tried && !aw.usesUnchecked() && aw.status.Unread() == (status.Unread{}) {
+			aw.glance.tried, active, nodes, pos, guarded = usesUpTheTry, aw.checkpoints.Active(), aw.lineage.Outside(aw.checkpoints.Active()), aw.local.Pos, aw.untilOvertaken(turn)
+		}
+	})
+	if guarded != nil {
+		if from, err := aw.reader.ReadAside(guarded, aw.checkpoints.Applier).Inputs(active, nodes); err == nil && from.Unreadable == 0 {
+			use(from.Bases, from.Batches)
+		}
+	}
+	return pos, guarded
 }
 
 // ForgetGlance drops the records of the last Glance.

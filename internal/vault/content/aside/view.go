@@ -13,7 +13,8 @@ type View interface {
 	AwaitsRecords() bool
 	FinishChecks()
 	Glanced() *records.State
-	Glance(turn txn.Turn, path string, read func(*records.State)) (done bool)
+	ReadAhead(turn txn.Turn) (done bool)
+	Glance(turn txn.Turn, narrow records.Narrow, read func(*records.State)) (done bool)
 	BeginCheckpoint()
 	WriteCheckpoint()
 }
