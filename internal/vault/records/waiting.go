@@ -59,7 +59,23 @@ func (s *State) AwaitRecord(r *Merged) error {
 	discarded := slices.ContainsFunc(s.WholeFamily(r).live, func(c *Change) bool {
 		return !c.Applied() && slices.ContainsFunc(c.AppendLive(nil), func(w Write) bool { return w.Content() || w.Key == codec.KeyPath })
 	})
-	return s.await(s.changesAbout(r), s.inRecord(r), func(o Origin) bool { return discarded || s.Revocable != nil && s.Revocable(o) })
+	return s.await(s.changesAbout(r), s.inRecord(r), func(c *Change) bool {
+		return discarded || s.Revocable != nil && s.Revocable(c.src.Origin) || r.putsBack(c)
+	})
+}
+
+// putsBack reports whether a change saves a value that an earlier one had saved too, as a restore from the history does.
+// A move knows values by what they are, and could take the one write for the other.
+func (r *Merged) putsBack(c *Change) bool {
+	for w := range c.Writes() {
+		if w.Content() && !w.Unset() && !w.Erased() && slices.ContainsFunc(r.History(), func(other *Change) bool {
+			old, has := other.Find(w.Key)
+			return has && other != c && old.Same(w.Cell)
+		}) {
+			return true
+		}
+	}
+	return false
 }
 
 // AwaitErasures fails with ErrUnconfirmed while a removal may yet hold another device's purge or discard in a record. What
@@ -119,10 +135,10 @@ func (s *State) AwaitAll() error {
 	return s.await(slices.DeleteFunc(slices.Collect(maps.Values(s.changes)), (*Change).forgettable), "", noSaves)
 }
 
-func noSaves(Origin) bool { return false }
+func noSaves(*Change) bool { return false }
 
 // await waits for the decisions among some changes, and for the other edits that alsoSave picks.
-func (s *State) await(changes []*Change, where string, alsoSave func(Origin) bool) error {
+func (s *State) await(changes []*Change, where string, alsoSave func(*Change) bool) error {
 	if s.Unconfirmed == nil {
 		return nil
 	}
@@ -142,7 +158,7 @@ func (s *State) await(changes []*Change, where string, alsoSave func(Origin) boo
 	var w wait
 	for _, c := range changes {
 		what := c.decision(saves)
-		if what == "" && c.Applied() && alsoSave(c.src.Origin) {
+		if what == "" && c.Applied() && alsoSave(c) {
 			what = "a save"
 		}
 		if what != "" {
