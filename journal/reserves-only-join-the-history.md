@@ -34,10 +34,10 @@ All on the merge alone. But for the first row, one script in eight is of the lon
 | And the four mends | 120000001 | 1,000,000 | 14: **one `revived`, one `unpurged`**, five `housekeeping`, three `trash`, two `move`, two `doubled` |
 | And those two mended, both `move`, and one `housekeeping` | 150000001 | 121,000 | 3: `path`, `trash`, `twice` |
 | And the `doubled` | 180000001 | 221,000 | 4: two `trash`, [`checkpoint`](bugs/a-checkpoint-revives-an-accepted-value.md), `unspared` |
-| And those last two: the present code | 190000001 | 349,000 | 7: **one `lost`, one `unheld`**, two `housekeeping`, `trash`, `twice`, `unrefused` |
+| And those last two | 190000001 | 349,000 | 7: **one `lost`, one `unheld`**, two `housekeeping`, `trash`, `twice`, `unrefused` |
 
 The [`revived`](bugs/a-follower-does-not-know-a-value-that-a-move-gave-a-path.md) and the [`unpurged`](bugs/a-void-reserve-comes-back.md) script fail on the old code too, and so does the `doubled` one that I tried. There a follower now brings the ties of twins that a purge of the history had taken.
-The `lost` and the `unheld` script are open, and not traced. In both, a device restores an old value, purges the history while its own saves are unconfirmed, and then follows a move. A wait for all saves is the first thing to try.
+My mend of the wait had caused the `unrefused`, and was narrowed after that sweep. The `lost` and the `unheld` script fail on the old code too. They are open, and not traced. In both, a device restores an old value, purges the history while its own saves are unconfirmed, and then follows a move. A wait for all saves is the first thing to try.
 `-near` now draws from the mended scripts too, and shrinks what fails. In 80,000 such scripts it found one more value, the void reserve in a move.
 
 ## Wrong guesses

@@ -127,12 +127,13 @@ func (s *State) changesAbout(r *Merged) (changes []*Change) {
 
 // forgettable reports whether a checkpoint would drop a change. No wait rests on one, since a checkpoint must change no answer.
 func (c *Change) forgettable() bool {
-	return c.IsPurge() || c.dead&c.erased == c.Header().All() || c.void && c.spent
+	return c.IsPurge() || c.dead&c.erased == c.Header().All()
 }
 
 // AwaitAll waits for the decisions in the whole vault.
 func (s *State) AwaitAll() error {
-	return s.await(slices.DeleteFunc(slices.Collect(maps.Values(s.changes)), (*Change).forgettable), "", noSaves)
+	gone := func(c *Change) bool { return c.forgettable() || c.void && c.spent } // A checkpoint drops a replaced void copy too.
+	return s.await(slices.DeleteFunc(slices.Collect(maps.Values(s.changes)), gone), "", noSaves)
 }
 
 func noSaves(*Change) bool { return false }
