@@ -37,7 +37,7 @@ All on the merge alone. But for the first row, one script in eight is of the lon
 | And those last two | 190000001 | 349,000 | 7: **one `lost`, one `unheld`**, two `housekeeping`, `trash`, `twice`, `unrefused` |
 
 The [`revived`](bugs/a-follower-does-not-know-a-value-that-a-move-gave-a-path.md) and the [`unpurged`](bugs/a-void-reserve-comes-back.md) script fail on the old code too, and so does the `doubled` one that I tried. There a follower now brings the ties of twins that a purge of the history had taken.
-My mend of the wait had caused the `unrefused`, and was narrowed after that sweep. The `lost` and the `unheld` script fail on the old code too. They are open, and not traced. In both, a device restores an old value, purges the history while its own saves are unconfirmed, and then follows a move. A wait for all saves is the first thing to try.
+My mend of the wait had caused the `unrefused`, and was narrowed after that sweep. The `lost` and the `unheld` script fail on the old code too. They were [ended later](bugs/a-restore-a-purge-and-a-move-drop-a-value.md). In both, a device restores an old value, purges the history while its own saves are unconfirmed, and then follows a move. A wait for all saves is the first thing to try.
 `-near` now draws from the mended scripts too, and shrinks what fails. In 80,000 such scripts it found one more value, the void reserve in a move.
 
 ## Wrong guesses

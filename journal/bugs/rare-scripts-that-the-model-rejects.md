@@ -5,7 +5,7 @@ State: open
 **Found by** a model, with [random scripts of commands](../a-model-of-every-command.md) in memory.
 
 **How it shows now.** About one fresh script in 70,000 fails, most of them dense. [The last sweeps](../reserves-only-join-the-history.md#fresh-sweeps) have the counts, and [an earlier entry](../causes-of-rejected-scripts.md) the causes.
-One open sample is of the kind `lost` and one `unheld`: a device restores an old value, purges the history before its saves are confirmed, and follows a move. Neither is traced.
+No open sample loses or revives a value. The last two that did [are ended by a wait](a-restore-a-purge-and-a-move-drop-a-value.md).
 In the others a record is in conflict where it should be in the trash, or once the reverse. It has the wrong one of two paths, a conflict shows its other side, or an old value that was accepted is held again.
 Most take an acceptance of part of an edit, or a purge of the history that has erased the marks which order a delete and an edit. Long runs still find a wrong value in some 300,000 scripts.
 

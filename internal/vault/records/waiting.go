@@ -53,7 +53,7 @@ func (c *Change) decision(saves map[uint64]bool) string {
 
 // AwaitRecord fails with ErrUnconfirmed while some paired device has not confirmed a decision about a record or its twins.
 // It also waits for other devices' saves, since a removal or a move could hold one and bring back what it had replaced.
-// This device's own are held only together with its purge. But if the record has discarded values, it waits for those too:
+// This device's own are held only together with its purge, and it waits only for those that put back an old value. But if the record has discarded values, it waits for those too:
 // such values can only be erased by writing the present one again, and that must not turn out to be another.
 func (s *State) AwaitRecord(r *Merged) error {
 	discarded := slices.ContainsFunc(s.WholeFamily(r).live, func(c *Change) bool {

@@ -49,8 +49,9 @@ type Work struct {
 	tx          *txn.Tx
 	chunks      *chunks.Set
 
-	work   pending
-	glance glance
+	work      pending
+	glance    glance
+	onlyReads bool // see ReadAhead
 }
 
 // Observer is the part of replica.Observer that this package calls.
@@ -106,8 +107,10 @@ func (aw *Work) HoldsUpErasing() bool {
 }
 
 // mayWorkAside reports whether work could be left to the driver. Repairs are not: they read the store as they go.
-func (aw *Work) mayWorkAside() bool {
-	return aw.from != 0 && !aw.work.hurried && aw.local.Joining == nil && aw.checkpoints.Holes().Digest == nil && !aw.chunks.HasRot() && !aw.trust.BeganOld()
+func (aw *Work) mayWorkAside() bool { return aw.from != 0 && aw.needsNoRepair() }
+
+func (aw *Work) needsNoRepair() bool {
+	return !aw.work.hurried && aw.local.Joining == nil && aw.checkpoints.Holes().Digest == nil && !aw.chunks.HasRot() && !aw.trust.BeganOld()
 }
 
 // worksAside reports whether the records are also large enough for that.
@@ -206,8 +209,11 @@ func (aw *Work) chooseWork() func(txn.Turn) {
 	return nil
 }
 
-func (aw *Work) mergesAside() bool {
-	return !aw.local.Locked && aw.current.State() == nil && !aw.work.failed && aw.worksAside() && !aw.basis.ShowsAhead() && !aw.checkpoints.MayRegain()
+func (aw *Work) mergesAside() bool { return aw.mergeIsPlain() && aw.worksAside() }
+
+// mergeIsPlain reports whether the records are yet to be merged, and that takes only reading.
+func (aw *Work) mergeIsPlain() bool {
+	return !aw.local.Locked && aw.current.State() == nil && !aw.work.failed && !aw.basis.ShowsAhead() && !aw.checkpoints.MayRegain()
 }
 
 // AwaitsRecords reports whether the records are being made ready aside, which it asks for. Records works all the

@@ -44,7 +44,9 @@ func (aw *Work) Glance(turn txn.Turn, narrow records.Narrow, read func(*records.
 }
 
 // ReadAhead reads and checks all that a Glance or a merge would, and merges nothing. It reports false if only Shown can do that.
+// It is for a device that only reads, which has nobody to leave work to, and may glance all the same.
 func (aw *Work) ReadAhead(turn txn.Turn) (done bool) {
+	turn(func() { aw.onlyReads = true })
 	aw.readForGlance(turn, false, func([]records.Base, []records.Batch) { done = true })
 	return done
 }
@@ -54,7 +56,7 @@ func (aw *Work) readForGlance(turn txn.Turn, usesUpTheTry bool, use func([]recor
 	var active []*checkpoint.Checkpoint
 	var nodes []*history.Node
 	turn(func() {
-		if aw.replica.Review(); aw.mergesAside() && !aw.glance.tried && !aw.usesUnchecked() && aw.status.Unread() == (status.Unread{}) {
+		if aw.replica.Review(); aw.mergeIsPlain() && (aw.worksAside() || aw.onlyReads && aw.needsNoRepair()) && !aw.glance.tried && !aw.usesUnchecked() && aw.status.Unread() == (status.Unread{}) {
 			aw.glance.tried, active, nodes, pos, guarded = usesUpTheTry, aw.checkpoints.Active(), aw.lineage.Outside(aw.checkpoints.Active()), aw.local.Pos, aw.untilOvertaken(turn)
 		}
 	})
