@@ -35,7 +35,7 @@ func (d *Driver) turnsOf(began *core.Core) txn.Turn {
 				return nil
 			}
 			c.Replica.Current.WatchRecords()
-			if f(); c.Replica.MustWrite() || c.Replica.Err() != nil {
+			if f(); c.Replica.MustWrite() && d.store != nil || c.Replica.Err() != nil { // A Reader has no store.
 				return d.Flush()
 			}
 			return nil

@@ -107,10 +107,10 @@ func (aw *Work) HoldsUpErasing() bool {
 }
 
 // mayWorkAside reports whether work could be left to the driver. Repairs are not: they read the store as they go.
-func (aw *Work) mayWorkAside() bool { return aw.from != 0 && aw.needsNoRepair() }
+func (aw *Work) mayWorkAside() bool { return aw.from != 0 && !aw.work.hurried && aw.needsNoRepair() }
 
 func (aw *Work) needsNoRepair() bool {
-	return !aw.work.hurried && aw.local.Joining == nil && aw.checkpoints.Holes().Digest == nil && !aw.chunks.HasRot() && !aw.trust.BeganOld()
+	return aw.local.Joining == nil && aw.checkpoints.Holes().Digest == nil && !aw.chunks.HasRot() && !aw.trust.BeganOld()
 }
 
 // worksAside reports whether the records are also large enough for that.
