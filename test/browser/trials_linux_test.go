@@ -17,6 +17,7 @@ import (
 var (
 	kills   = flag.Int("kills", 0, "kill each browser so many times while the web app saves")
 	measure = flag.Bool("measure", false, "time the web app with 3,000 records; give -parallel 1")
+	singly  = flag.Int("singly", 300, "with -measure, how many records are saved one by one, and not imported")
 	slow    = flag.Bool("slow", false, "with -measure, let the browser run a quarter of the time")
 )
 
@@ -66,18 +67,21 @@ func TestKillsLoseNoConfirmedSave(t *testing.T) {
 	})
 }
 
-// memoryProbe has the worker tell the size of Go's memory to whoever asks.
-const memoryProbe = `
+// probe has the worker tell whoever asks when its script ran, when Go began and had initialised, and the size of Go's memory.
+const probe = `
 {
-	const run = Go.prototype.run, asks = new BroadcastChannel("memory");
+	const run = Go.prototype.run, asks = new BroadcastChannel("probe"), times = [Date.now()];
 	Go.prototype.run = function (instance) {
-		asks.onmessage = () => asks.postMessage(instance.exports.mem.buffer.byteLength >> 20);
-		return run.call(this, instance);
+		asks.onmessage = ({ data }) => asks.postMessage("worker at " + times.map(t => Math.round(t - data)).join(", ") + " ms; " + (instance.exports.mem.buffer.byteLength >> 20) + " MiB");
+		times.push(Date.now());
+		const ended = run.call(this, instance);
+		times.push(Date.now());
+		return ended;
 	};
 }`
 
-func (s *story) memory() string {
-	return s.until(`const asks = new BroadcastChannel("memory"); asks.postMessage(0); return (await new Promise(told => asks.onmessage = told)).data + " MiB"`)
+func (s *story) probed() string {
+	return s.until(`const asks = new BroadcastChannel("probe"); asks.postMessage(performance.timeOrigin); return (await new Promise(told => asks.onmessage = told)).data`)
 }
 
 // startAndRead starts the app, unlocks it, and reads a password. It returns the milliseconds since the page began to load.
@@ -90,7 +94,7 @@ func (s *story) startAndRead(action, secret string) string {
 		while (!document.querySelector(".shell")) await new Promise(again => setTimeout(again, 5));
 		await call("browse", { words: "First Bank" });
 		await call("reveal", { path: "First Bank", field: "password", record: %s.id });
-		return "open at " + opened + " ms, a password at " + now()`, action, secret, recordAt("First Bank")))
+		return "open at " + opened + " ms, a password at " + now() + ";"`, action, secret, recordAt("First Bank")))
 }
 
 func TestMeasureTheWebApp(t *testing.T) {
@@ -98,13 +102,18 @@ func TestMeasureTheWebApp(t *testing.T) {
 		t.Skip("it needs -measure")
 	}
 	inEachEngine(t, func(s *story) {
+		var logins []keystead.Entry
 		for _, login := range person.Many(3000, person.New(1).Add) {
-			must(s.laptop.Put(keystead.Change{Path: login.Path, Set: login.Set}))
+			logins = append(logins, keystead.Entry{Path: login.Path, Fields: login.Set})
+		}
+		must(s.laptop.Import(logins[*singly:], false))
+		for _, login := range logins[:*singly] {
+			must(s.laptop.Put(keystead.Change{Path: login.Path, Set: login.Fields}))
 		}
 		s.set(s.laptop, "First Bank", "first")
 		s.holds(`(await navigator.serviceWorker.getRegistration())?.active?.state === "activated"`)
 		s.reload()
-		s.appendToLoader(memoryProbe)
+		s.appendToLoader(probe)
 		s.sees("Welcome")
 		s.until(`document.dispatchEvent(new Event("visibilitychange")); ` + element("button", "Restart") + ".disabled")
 		s.leaveBy(element("button", "Restart") + ".click()")
@@ -116,13 +125,13 @@ func TestMeasureTheWebApp(t *testing.T) {
 		}
 		began := time.Now()
 		s.join("phone", s.paste)
-		s.Log("pairing:", time.Since(began).Round(time.Millisecond), s.memory())
+		s.Log("pairing:", time.Since(began).Round(time.Millisecond), s.probed())
 		key := s.until(fmt.Sprintf(`return (await import("./api.js")).call("new-unlock-key", {}, { passphrase: %q })`, passphrase))
 		for range 3 {
-			s.Log("by key:", s.startAndRead("unlock-by-key", key), s.memory())
+			s.Log("by key:", s.startAndRead("unlock-by-key", key), s.probed())
 		}
 		for range 3 {
-			s.Log("by passphrase:", s.startAndRead("unlock", string(passphrase)), s.memory())
+			s.Log("by passphrase:", s.startAndRead("unlock", string(passphrase)), s.probed())
 		}
 	})
 }
