@@ -90,9 +90,10 @@ func New(built fs.FS, host string) (*Site, error) {
 	return s, nil
 }
 
-// head goes into the page. It repeats the policy for a web server that sends none.
+// head goes into the page. It repeats the policy for a web server that sends none, and starts the worker while the other scripts load.
 const head = `<meta http-equiv="Content-Security-Policy" content="` + pagePolicy + `">
     <meta name="referrer" content="no-referrer">
+    <script type="module" src="carrier.js"></script>
     <link rel="manifest" href="manifest.json">
     <link rel="apple-touch-icon" href="icon.png">
     `

@@ -3,6 +3,7 @@ package webdevice
 import (
 	"context"
 	"io"
+	"sync"
 	"syscall/js"
 
 	"keystead.example/keystead"
@@ -21,22 +22,22 @@ func Main() {
 	}, settings.Get("persistent").Bool())
 
 	// A browser runs one callback at a time, and none of them may wait.
-	running := map[int]context.CancelFunc{}
+	var running sync.Map
 	call := js.FuncOf(func(_ js.Value, args []js.Value) any {
 		id, action := args[0].Int(), args[1].String()
 		request := io.MultiReader(&arrayReader{args[2]}, &arrayReader{args[3]})
 		ctx, cancel := context.WithCancel(context.Background())
-		running[id] = cancel
+		running.Store(id, cancel)
 		go func() {
-			whole := d.Answer(ctx, action, request, carrier{ctx, script, id})
-			script.Call("end", id, whole) // which calls abort
+			defer running.Delete(id)
+			defer cancel()
+			script.Call("end", id, d.Answer(ctx, action, request, carrier{ctx, script, id}))
 		}()
 		return nil
 	})
 	abort := js.FuncOf(func(_ js.Value, args []js.Value) any {
-		if cancel := running[args[0].Int()]; cancel != nil {
-			cancel()
-			delete(running, args[0].Int())
+		if cancel, ok := running.Load(args[0].Int()); ok {
+			cancel.(context.CancelFunc)()
 		}
 		return nil
 	})

@@ -8,12 +8,24 @@ const scripts = window.trustedTypes?.createPolicy("keystead", { createScriptURL:
 /** @param {"worker.js" | "sw.js"} name */
 export const script = (name) => scripts?.createScriptURL(name) ?? name;
 
-/** @type {ReturnType<typeof connect> | undefined} */
-export let device;
+/** Why the device may not run here, or "". */
+export const refusal =
+  top !== self
+    ? "Keystead does not run inside another site's page."
+    : isSecureContext
+      ? ""
+      : "This address does not begin with https, so the browser will not keep a vault for it.";
 
-/** @param {DeviceSettings} settings */
-export function startDevice(settings) {
-  device = connect(new Worker(script("worker.js"), { type: "module" }), settings);
+export const device = refusal ? undefined : connect(new Worker(script("worker.js"), { type: "module" }));
+
+/** WebKitGTK cannot be asked. */
+export const isPersistent = async () => !!(await navigator.storage?.persisted());
+
+if (device) {
+  Promise.all([fetch("host.json").then((answer) => answer.json()), isPersistent()]).then(
+    ([{ host }, persistent]) => device.start({ origin: location.origin, host, persistent }),
+    (error) => device.end(String(error)),
+  );
 }
 
 /** Says what the owner has just asked for, while his tap still lets the page ask the browser for something. */

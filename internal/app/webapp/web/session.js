@@ -1,7 +1,7 @@
 // Starts the device, and tells it what only a page can know: that it is in front, or that the network has changed.
 
 import { call } from "./api.js";
-import { actions, device, startDevice } from "./carrier.js";
+import { actions, device, isPersistent, refusal } from "./carrier.js";
 import { toast } from "./controls.js";
 import { workOffline } from "./updates.js";
 
@@ -13,9 +13,6 @@ const lasting = () => ({ signal: new AbortController().signal });
 
 /** @param {string} text */
 const alarm = (text) => toast(text, "alarm").classList.add("lasting");
-
-/** WebKitGTK cannot be asked. */
-const isPersistent = async () => !!(await navigator.storage?.persisted());
 
 async function wake() {
   await call("wake", { persistent: await isPersistent() }, lasting()).catch(() => {}); // The screen shows a device that has ended.
@@ -61,15 +58,7 @@ function shareWithOtherTabs() {
 }
 
 export async function openSession() {
-  if (top !== self) return alarm("Keystead does not run inside another site's page.");
-  if (!isSecureContext) return alarm("This address does not begin with https, so the browser will not keep a vault for it.");
-  try {
-    /** @type {[{host: string}, boolean]} */
-    const [{ host }, persistent] = await Promise.all([fetch("host.json").then((answer) => answer.json()), isPersistent()]);
-    startDevice({ origin: location.origin, host, persistent });
-  } catch (error) {
-    return alarm(`Keystead could not start: ${error}`);
-  }
+  if (refusal) return alarm(refusal);
   lockWhenHidden();
   shareWithOtherTabs();
   document.addEventListener("visibilitychange", () => document.hidden || wake());

@@ -16,10 +16,11 @@ async function dropOthers() {
 
 /** @param {FetchEvent} event */
 async function answer(event) {
-  const cache = await caches.open(cacheName);
   // Which device is the host may change with no new version. The next start gets that.
-  if (event.request.url.endsWith("/host.json")) event.waitUntil(cache.add(new Request("host.json", { cache: "no-cache" })).catch(() => {}));
-  return (await cache.match(event.request, { ignoreSearch: true, ignoreVary: true })) ?? fetch(event.request);
+  const renew = async () => (await caches.open(cacheName)).add(new Request("host.json", { cache: "no-cache" }));
+  if (event.request.url.endsWith("/host.json")) event.waitUntil(renew().catch(() => {}));
+  const name = event.request.mode === "navigate" ? "./" : event.request.url;
+  return (await caches.match(name, { cacheName, ignoreVary: true })) ?? fetch(event.request);
 }
 
 worker.addEventListener("install", (event) => event.waitUntil(keepAll()));

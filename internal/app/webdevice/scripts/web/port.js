@@ -1,7 +1,7 @@
 // Calls a device in a worker, and gives its answers the shape that they have over HTTP.
 
-/** @param {Worker} worker which runs worker.js @param {DeviceSettings} settings */
-export function connect(worker, settings) {
+/** @param {Worker} worker which runs worker.js */
+export function connect(worker) {
   /** @type {Map<number, (message: FromWorker) => void>} */
   const calls = new Map();
   let lastID = 0;
@@ -19,7 +19,6 @@ export function connect(worker, settings) {
 
   worker.onerror = (event) => end(event.message || "the device's script could not be loaded");
   worker.onmessage = (/** @type {MessageEvent<FromWorker>} */ { data }) => ("ended" in data ? end(data.ended) : calls.get(data.id)?.(data));
-  post({ settings });
 
   /**
    * Returns the answer, or nothing once the device has ended.
@@ -62,5 +61,8 @@ export function connect(worker, settings) {
       post({ id, action, line, file });
     });
 
-  return { carry, end, whyEnded: () => ended };
+  /** Calls wait for this. @param {DeviceSettings} settings */
+  const start = (settings) => post({ settings });
+
+  return { start, carry, end, whyEnded: () => ended };
 }

@@ -13,41 +13,36 @@ function end(why) {
   close(); // which frees the vault for the next start
 }
 
-/** @param {DeviceSettings} settings @returns {Promise<Device>} */
-const start = (settings) =>
-  new Promise((resolve) => {
-    /** @type {Device} */
-    let started;
-    const keystead = {
-      settings,
-      /** @param {Device["call"]} call @param {Device["abort"]} abort */
-      ready(call, abort) {
-        started = { call, abort };
-        resolve(started);
-      },
-      /** @param {number} id @param {Uint8Array<ArrayBuffer>} part @param {boolean} isFile */
-      send: (id, part, isFile) => post({ id, part, isFile }, [part.buffer]),
-      /** @param {number} id @param {boolean} whole */
-      end(id, whole) {
-        post({ id, whole });
-        started.abort(id);
-      },
-    };
-    Object.assign(globalThis, { keystead });
-    const go = new Go();
-    go.env = { GODEBUG: "clobberfree=1" }; // so that a lock overwrites the secrets that it frees
-    WebAssembly.instantiateStreaming(fetch("device.wasm"), go.importObject)
-      .then(({ instance }) => go.run(instance))
-      .then(() => end("the device has failed"), end);
-  });
+const go = new Go();
+go.env = { GODEBUG: "clobberfree=1" }; // so that a lock overwrites the secrets that it frees
+const program = WebAssembly.instantiateStreaming(fetch("device.wasm"), go.importObject);
 
+/** @type {(device: Device) => void} */
+let becomeReady;
 /** @type {Promise<Device>} */
-let device;
+const device = new Promise((resolve) => {
+  becomeReady = resolve;
+});
+
+/** @param {DeviceSettings} settings */
+async function run(settings) {
+  const keystead = {
+    settings,
+    /** @param {Device["call"]} call @param {Device["abort"]} abort */
+    ready: (call, abort) => becomeReady({ call, abort }),
+    /** @param {number} id @param {Uint8Array<ArrayBuffer>} part @param {boolean} isFile */
+    send: (id, part, isFile) => post({ id, part, isFile }, [part.buffer]),
+    /** @param {number} id @param {boolean} whole */
+    end: (id, whole) => post({ id, whole }),
+  };
+  Object.assign(globalThis, { keystead });
+  await go.run((await program).instance);
+}
 
 addEventListener("message", async (event) => {
   /** @type {ToWorker} */
   const message = event.data;
-  if ("settings" in message) device = start(message.settings);
+  if ("settings" in message) run(message.settings).then(() => end("the device has failed"), end);
   else if ("abort" in message) (await device).abort(message.id);
   else (await device).call(message.id, message.action, new TextEncoder().encode(message.line), message.file ?? new Uint8Array());
 });
