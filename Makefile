@@ -53,7 +53,7 @@ cross-%:
 mobile-%:
 	$(target) go build -trimpath . ./mobile
 
-# The device for a browser, which has a store of its own. Templates would make it much larger.
+# The device for a browser, which has a store of its own. Templates could make the linker keep every method.
 browser:
 	GOOS=js GOARCH=wasm go build -trimpath -o /dev/null ./cmd/keystead-wasm
 	! GOOS=js GOARCH=wasm go list -deps ./cmd/keystead-wasm | grep -e bbolt -e text/template

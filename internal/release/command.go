@@ -1,4 +1,4 @@
-// cobra's templates call methods by name, which makes the linker keep every method. A browser would have to download those.
+// A browser has no command line, and would have to download cobra.
 
 //go:build !js
 

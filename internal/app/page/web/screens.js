@@ -14,7 +14,10 @@ export const brand = () => h("div", "brand", h("img", { src: "icon.svg", alt: ""
 export const panel = (title, ...body) => h("main", "panel", brand(), h("section", "card stack", h("h1", {}, title), body));
 
 export const startingScreen = () => ({
-  node: panel("Opening the vault…", hint(`If another ${hasCommand ? "command" : "tab"} has it open, this waits for that.`)),
+  node: panel(
+    "Opening the vault…",
+    hint(hasCommand ? "If another command has it open, this waits for that." : "The first start downloads about 8 MB."),
+  ),
 });
 
 export const lockingScreen = () => ({ node: panel("Locking…", hint("The vault stays open to your other programs until Keystead has answered.")) });
