@@ -44,7 +44,7 @@ Times are in seconds, the median (worst) of three; pairing ran once. "Slow" lets
 | | Chromium | Firefox | WebKit | Slow Chromium | Slow Firefox | Target |
 |---|---|---|---|---|---|---|
 | From a start to a password, by key | 1.2 (1.6) | 1.8 (1.8) | 3.6 (3.7) | 6.1 (6.2) | 7.5 (7.7) | 2 when slow |
-| The same by passphrase | 2.1 (2.2) | 2.6 (2.9) | 4.4 (4.6) | 8.2 to 8.7 | 10.8 (11.6) | |
+| The same by passphrase | 2.1 (2.2) | 2.6 (2.9) | 4.4 (4.6) | 8.7 (9.2) | 10.8 (11.6) | |
 | Pairing, on loopback | 2.4 | 1.6 | 3.0 | 9.2 | 7.7 | 4 when slow and 150 ms away |
 | Go's memory by key; by passphrase, MiB | 32; 90 | 30; 89 | 30; 90 | | | 60; 130 |
 
@@ -75,6 +75,7 @@ Those are medians of six starts. With all 3,000 records saved singly, the first 
 One story runs in all three engines. The fingerprint, by a virtual authenticator, and the full quota run only in Chromium. The camera is a canvas, in Chromium and Firefox. A dropped connection to the database is tested only under the store.
 WebKit's driver lost about one browser in twenty as it started, for a reason that I did not find, so the rig starts it again.
 
-KILLS
+`-run Kills -kills N` kills the whole browser while it saves, with the laptop offline, and looks for each confirmed save after the restart. 30 kills lost none of 72 saves in Chromium, and none of 89 in Firefox, with no alarm.
+WebKit's driver keeps no profile, so it was not killed. No power was cut.
 
 I also ran the built programs once by a script: `web` and a server with certificates from files, Chromium at a phone's size over `https` and `wss`, an export under a subfolder of a plain file server, and a vault made in the browser that then paired a computer.

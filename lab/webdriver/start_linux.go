@@ -191,7 +191,7 @@ func connect(t *testing.T, kind Kind, process *rig.Process, address string, capa
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), Patience)
 	defer cancel()
-	conn, _, err := websocket.Dial(ctx, address+"/session", nil)
+	conn, _, err := websocket.Dial(ctx, address+"/session", nil) //nolint:bodyclose // The library closes it.
 	if err != nil {
 		t.Fatalf("connect to %s: %v", kind, err)
 	}
