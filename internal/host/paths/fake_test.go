@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -121,7 +122,10 @@ func (s *fakeServer) stop() {
 type socket struct {
 	net.Conn
 	server *fakeServer
+	local  netip.Addr
 }
+
+func (s socket) LocalAddr() net.Addr { return net.TCPAddrFromAddrPort(netip.AddrPortFrom(s.local, 1)) }
 
 func (s socket) SetKeepAlive(bool) error { return nil }
 
@@ -137,6 +141,8 @@ type world struct {
 	handling sync.Mutex
 	gate     atomic.Pointer[chan struct{}] // blocks Handle while set
 	events   []Event
+	addrs    atomic.Pointer[[]netip.Addr] // the machine's, of which the first is dialled from
+	moves    atomic.Int64
 }
 
 // inWorld runs f on a fake clock, with a Manager connected to n servers. The
@@ -157,7 +163,11 @@ func inWorld(t *testing.T, n int, f func(*testing.T, *world)) {
 				w.servers[i].quota.Store(1 << 20)
 			}
 		}
-		w.Manager = New(Config{Dial: w.dial, NoDiscovery: true, NoPunching: true, Handle: w.record})
+		w.addrs.Store(&[]netip.Addr{home})
+		w.Manager = New(Config{
+			Dial: w.dial, NoDiscovery: true, NoPunching: true, Handle: w.record,
+			LocalAddrs: func() []netip.Addr { return *w.addrs.Load() }, Relocated: func() { w.moves.Add(1) },
+		})
 		defer w.Close()
 		w.Want(w.paths)
 		synctest.Wait()
@@ -187,7 +197,7 @@ func (w *world) dial(ctx context.Context, _, addr string) (net.Conn, error) {
 		s.conns = append(s.conns, conn)
 		s.mu.Unlock()
 		go s.serve(w.ctx, conn)
-		return socket{near, s}, nil
+		return socket{near, s, (*w.addrs.Load())[0]}, nil
 	}
 	return nil, errors.New("connection refused")
 }

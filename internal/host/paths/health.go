@@ -1,14 +1,10 @@
 package paths
 
 import (
-	"errors"
-	"net"
-	"net/netip"
 	"slices"
 	"time"
 
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/sync/courier"
 )
 
 const (
@@ -25,8 +21,6 @@ const (
 	// pingEvery is well within the time for which a server keeps a silent client.
 	pingEvery = 20 * time.Minute
 )
-
-var errMoved = errors.New("this device's address changed")
 
 // beat tests the connections that get no regular Pings or calls. If the budget is short, those go first that have gone untested longest.
 func (m *Manager) beat() {
@@ -90,40 +84,4 @@ func (m *Manager) outageEnded(first wire.Path) {
 	}
 	m.courier.Suspect()
 	m.step(nil)
-}
-
-// networkChanged is given the addresses that this machine has lost, if known.
-func (m *Manager) networkChanged(lost []netip.Addr, network courier.Network) {
-	m.direct.NetworkChanged()
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.closed {
-		return
-	}
-	m.budget.Renew()
-	for _, r := range m.routes {
-		r.redial(AfterNetworkChange)
-		switch s := r.session; {
-		case s == nil:
-			if r.abandon != nil && time.Since(r.dialled) > pingAfter {
-				r.abandon()
-			}
-		case slices.Contains(lost, localIP(s.conn)):
-			s.fail(errMoved)
-		default:
-			s.probe()
-		}
-	}
-	for _, l := range m.lines {
-		l.closeSocket() // It is bound to the source address that it began with.
-	}
-	m.courier.NetworkChanged(network)
-	m.step(nil)
-}
-
-func localIP(conn net.Conn) netip.Addr {
-	if tcp, ok := conn.LocalAddr().(*net.TCPAddr); ok {
-		return tcp.AddrPort().Addr().Unmap().WithZone("")
-	}
-	return netip.Addr{}
 }

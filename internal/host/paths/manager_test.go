@@ -2,9 +2,7 @@ package paths
 
 import (
 	"errors"
-	"net/netip"
 	"runtime"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -172,20 +170,6 @@ func TestDiagnoseTriesAFullPacket(t *testing.T) {
 			t.Errorf("got %+v", checks)
 		}
 	})
-}
-
-func TestWatcherSeesSleepAndLostAddresses(t *testing.T) {
-	a, b := netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("192.0.2.2")
-	last := look{time.Now(), []netip.Addr{a}}
-	if _, changed := (look{last.at.Add(watchEvery), last.addrs}).since(last); changed {
-		t.Error("nothing had changed")
-	}
-	if _, changed := (look{last.at.Round(0).Add(time.Minute), last.addrs}).since(last); !changed {
-		t.Error("missed a sleep")
-	}
-	if lost, changed := (look{last.at, []netip.Addr{b}}).since(last); !changed || !slices.Equal(lost, last.addrs) {
-		t.Error("missed a new address")
-	}
 }
 
 // A server drops a client that says nothing, however much it has passed to it.

@@ -99,6 +99,9 @@ func (r *route) run(ctx context.Context) {
 		if s != nil {
 			s.reported.Store(true)
 		}
+		if errors.Is(err, errMoved) { // The server is not to blame, and the watcher bounds how often this happens.
+			continue
+		}
 		// A dial that timed out has done its waiting, so the delay counts from its start.
 		asked := RetryAfter(err)
 		if cutShort := r.wait(ctx, asked, since.Add(min(delay, MaxBackoff-asked))); !cutShort {

@@ -19,6 +19,8 @@ const (
 	// pongWithin how long that Ping may. Both grow with the round trip.
 	pingAfter  = 2 * time.Second
 	pongWithin = 3 * time.Second
+	// challengeWithin takes the place of pongWithin after a move, which few connections survive.
+	challengeWithin = 50 * time.Millisecond
 	// A round trip over doubtfulTrip may have been a stall, so it is measured again.
 	doubtfulTrip = time.Second
 	// A Ping may sit behind up to maxQueued bytes, of this connection and the
@@ -57,6 +59,7 @@ type session struct {
 	written   time.Time
 	tested    time.Time // by the heartbeat
 	pinged    bool
+	doubted   bool          // since a move, nothing has shown that it lives
 	rtt       time.Duration // the least of the handshake's and the Pings'
 	pongsOwed int
 	timedFrom time.Time          // when a Ping was queued with no other before it; zero once it is answered
@@ -164,7 +167,7 @@ func (s *session) Read(p []byte) (int, error) {
 	if n > 0 {
 		s.carried.Add(int64(n))
 		s.mu.Lock()
-		s.heard, s.pinged, s.inFlight = time.Now(), false, 0
+		s.heard, s.pinged, s.doubted, s.inFlight = time.Now(), false, false, 0
 		if !s.due.IsZero() {
 			s.due = time.Time{}
 			s.timer.Stop()
@@ -212,7 +215,11 @@ func (s *session) patience() time.Duration {
 	if meanwhile := s.carried.Load() - s.carriedAt; meanwhile < fastLink {
 		queued += meanwhile
 	}
-	return pongWithin + 2*s.rtt + time.Duration(min(queued, maxQueued))*time.Second/slowRate
+	wait := pongWithin
+	if s.doubted {
+		wait = challengeWithin
+	}
+	return wait + 2*s.rtt + time.Duration(min(queued, maxQueued))*time.Second/slowRate
 }
 
 // moving reports whether the kernel has seen progress that reads and writes do not
@@ -226,8 +233,7 @@ func (s *session) moving() bool {
 // callArrived reports whether all that is unanswered is a call for an absent peer, which
 // has reached the server's machine. A proxy's acknowledgement does not show that. It needs s.mu.
 func (s *session) callArrived() bool {
-	p := s.conn.Progress()
-	return s.onlyCalls && !s.conn.Proxied && p.Acked > 0 && !p.Pending
+	return s.onlyCalls && !s.conn.Proxied && s.acknowledged()
 }
 
 // probe sends a Ping, unless one is outstanding.
@@ -248,6 +254,20 @@ func (s *session) probe() {
 	}
 }
 
+// challenge is probe, with little patience.
+func (s *session) challenge() {
+	s.mu.Lock()
+	s.doubted, s.pinged = true, false
+	s.mu.Unlock()
+	s.probe()
+}
+
+// acknowledged reports whether the other end's machine has all that was written.
+func (s *session) acknowledged() bool {
+	p := s.conn.Progress()
+	return p.Acked > 0 && !p.Pending
+}
+
 func (s *session) check() {
 	s.mu.Lock()
 	var act func()
@@ -265,6 +285,11 @@ func (s *session) check() {
 	case s.moving():
 		s.moved = time.Now()
 		s.arm(s.patience())
+	case s.doubted && s.acknowledged(): // The server may only be busy.
+		s.doubted = false
+		s.arm(pongWithin)
+	case s.doubted:
+		act = func() { s.fail(errMoved) }
 	default:
 		act = func() { s.fail(errSilent) }
 	}
