@@ -210,9 +210,12 @@ func (s *session) arm(d time.Duration) {
 }
 
 // patience needs s.mu.
-func (s *session) patience() time.Duration {
+func (s *session) patience() time.Duration { return s.patienceAfter(s.carried.Load() - s.carriedAt) }
+
+// patienceAfter is given the bytes that all sessions have carried since the Ping. It needs s.mu.
+func (s *session) patienceAfter(meanwhile int64) time.Duration {
 	queued := int64(s.inFlight)
-	if meanwhile := s.carried.Load() - s.carriedAt; meanwhile < fastLink {
+	if meanwhile < fastLink {
 		queued += meanwhile
 	}
 	wait := pongWithin
@@ -246,7 +249,7 @@ func (s *session) probe() {
 			s.timedFrom = s.moved
 		}
 		s.carriedAt, s.progress = s.carried.Load(), s.conn.Progress()
-		s.arm(s.patience())
+		s.arm(s.patienceAfter(0))
 	}
 	s.mu.Unlock()
 	if !already {
