@@ -17,17 +17,17 @@ Seconds: the median, and the worst. The machine was busy, and several runs went 
 
 | | 0.7.0 | A first trial | Kept |
 |---|---|---|---|
-| The address changes; a save on the phone | 0.81 (1.56) | 0.52 (0.78), both ways | 0.39 (0.41) |
-| A save on the laptop | 1.99 (3.23) | | 0.19 (0.36) |
+| The address changes; a save on the phone | 0.81 (1.56) | 0.52 (0.78), both ways | 0.40 (0.41) |
+| A save on the laptop | 1.99 (3.23) | | 0.48 (0.48) |
 | The app says so; a save on the phone | 1.64 (3.21) | 0.38 (0.61), both ways | 0.39 (0.39) |
 | A save on the laptop | 0.94 (1.91) | | 0.19 (0.34) |
-| A save on waking, the NAT having forgotten | 4.46 | 0.49 (0.52) | 0.39 (0.41) |
+| A save on waking, the NAT having forgotten | 4.46 | 0.49 (0.52) | 0.40 (0.41) |
 | A read on waking | 0.37 | 0.31 (1.44) | 0.16 (0.17) |
 
 - **The trial** listened to netlink, worked out what was lost, began a round, and gave up connections after a minute's sleep. All four are kept.
 - **No back-off after a move.** The trial still waited for up to 250 ms, and a fourth connection for 2 s. The server has done nothing wrong, and one device's move is no crowd's.
 - **The round begins once the lost connections are known to be down.** Begun at once, its greeting went into a dead connection. The greeting on the new one then counted as a repeat, which
-  carries no edit, and the peer had to pull. That cost one round trip: 0.57 (0.77) s, against 0.39.
+  carries no edit, and the peer had to pull. That cost one round trip: 0.57 (0.77) s, against 0.40. A save on the laptop took 0.19 s in that order, and takes 0.48 now. Why was not traced.
 - **A message that ends a second's silence prompts a look.** Timers stand still in a real sleep, and only Linux is listened to. So a save is prompt everywhere, and does not wait for the look.
 - **After a move, a connection that may live has two round trips and 50 ms to answer,** and not 3 s. This is for browsers and Android, which hide their addresses, and for short sleeps.
   If the kernel says that the server's machine has the Ping, the usual wait applies, so a busy server keeps its connections. A browser cannot tell, and may redial needlessly as it comes to the front.
