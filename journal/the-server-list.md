@@ -209,12 +209,15 @@ Both rest on the publisher, which can hide edits anyway. The loser's model is `E
 
 Real devices and servers, in one process, on a virtual clock and a network in memory, unless it says otherwise.
 
-**The claim.** Three devices take 30 seeded turns behind changing firewalls, for three seeds. Half the turns bring an edition that replaces a fifth of the mailboxes and up to two anchors, and half the time the publisher is out of reach. Replaced servers stay up.
-No `sync` succeeded without an edit that had been called left, and none failed with all mailboxes up. When only the latest era is counted, one of the three seeds fails, and so does a scripted case.
+**The claim.** Three devices take 30 seeded turns behind changing firewalls, for three seeds. Half the turns bring an edition that replaces a fifth of the mailboxes and up to two anchors, and half the time the publisher is out of reach. Replaced servers stay up, and a removal moves the vault midway.
+No `sync` succeeded without an edit that had been called left, and none failed with all mailboxes up. With only the latest era counted, one of the three seeds failed before the removal was added, and a scripted case fails.
 
 **Time off.** A device was off for 7, 30 and 90 days, with a tenth of 2 relays and 10 mailboxes leaving daily, in two steps. The publisher was up, down at its return, or down throughout; in the first two an anchor died too.
-In all nine, its first `sync` succeeded with the peer off, and brought a backlog of 56 kB. The servers that were gone refused at once; silent ones were not tried.
+In all nine, its first `sync` succeeded with the peer off, and brought a backlog of 56 kB. The servers that were gone refused at once. With all of them silent instead, and the publisher and one anchor too, it took 0.6 s in each of eight runs.
 The simulator has three such scenarios with 6 relays and 18 mailboxes, which passed ten seeds each. It does not fetch, so there a device whose publisher is down gets the edition from its peer, at the anchors.
+
+Random scripts of the simulator were run once with 14 mailboxes, for two minutes each way. With an own mailbox beside the list, 109 passed. With anchors, 97 of 98 passed.
+In the other a thief forges evidence against a server that was never listed. Any list that is followed lets that through, and the checker does not expect it.
 
 **What anchors cost,** by TCP alone, with the peer off and no anchor among the six. Bytes of payload both ways, the most of three runs, which differed by under 1%. Datagrams were not measured.
 
@@ -262,5 +265,5 @@ Reading is far from the roofline: one signature and a hash of 96 kB are under 1 
 - The anchors' load in a storm, and any of this in a browser. Load is counted in seats, as if all vaults were alike.
 - A vouched operator that turns hostile keeps its seats until a person signs a charter, unless the keeper has a proof against it.
 - A newcomer with only the words, and an edition far from its sponsor's, does not try the anchors. The whole code works.
-- In a vault whose only servers are its own, a recovery that removes the device which offered them also stops reading them, and a move to a new vault does not carry them along.
+- In a vault whose only servers are its own, a recovery or a renewal that ends the offering device's keys leaves it with none, and a move to a new vault does not carry them along.
 - Two devices that each replace their offer with other keys, unheard by the other, may for a while count no common mailbox.

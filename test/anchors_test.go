@@ -1,10 +1,12 @@
 package keystead_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -77,8 +79,9 @@ func TestNoSyncSucceedsWithoutAnEditThatWasLeftOnAnyEdition(t *testing.T) {
 		subtest(t, fmt.Sprint("seed ", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 1))
 			p := newPool(t, 0, 7)
-			all := p.devices(3)
+			all := p.devices(4)
 			p.takeTurns(all...)
+			all = all[:3]
 			var left []string
 			checked := 0
 			for turn := range 30 {
@@ -98,6 +101,9 @@ func TestNoSyncSucceedsWithoutAnEditThatWasLeftOnAnyEdition(t *testing.T) {
 					dead = append(dead, p.site.Listener.Addr().String())
 				}
 				p.refuse(d, dead...)
+				if turn == 15 { // The vault moves to another place, with other anchors.
+					p.ok(d.RemoveDevice("d3"))
+				}
 				path := fmt.Sprint("turn", turn)
 				p.set(d, path, "new")
 				err := d.Sync(p.context(d))
@@ -248,5 +254,37 @@ func TestAnchorsCarryABacklogWhenEveryOtherMailboxHasGone(t *testing.T) {
 		p.sync(all[0])
 		p.ok(all[1].Sync(p.context(all[1])))
 		p.expect(all[1], "bank", "new")
+	})
+}
+
+// A machine that has gone for good mostly answers nothing.
+func TestADeviceWhoseServersAreAllSilentCatchesUpInOneSync(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		p, random := newPool(t, 2, 7), rand.New(rand.NewPCG(1, 4))
+		all := p.devices(2)
+		p.takeTurns(all...)
+		stayed, off := all[0], all[1]
+		gone := append(p.churn(random, 1), p.replaceAnchor(0))
+		p.stop(gone)
+		p.spread()
+		p.pass(30 * 24 * time.Hour)
+		p.sync(stayed)
+		p.backlog(stayed)
+		p.sync(stayed)
+		silent := append(lists.Map(gone, func(s wire.Server) string { return s.Addr }), p.site.Listener.Addr().String())
+		off.dialBy(func(ctx context.Context, network, addr string) (net.Conn, error) {
+			if slices.Contains(silent, addr) {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			return p.dial(ctx, network, addr)
+		})
+		p.reopen(off)
+		began := time.Now()
+		p.ok(off.Sync(p.context(off)))
+		if p.expect(off, "bank", "new"); time.Since(began) > 30*time.Second {
+			t.Errorf("it took %v", time.Since(began))
+		}
+		t.Log("it took", time.Since(began))
 	})
 }

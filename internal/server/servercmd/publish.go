@@ -3,6 +3,7 @@ package servercmd
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"crypto/rand"
 	"encoding/pem"
 	"errors"
@@ -27,7 +28,7 @@ import (
 
 func publisherCommands() []*cobra.Command {
 	probe := &cobra.Command{
-		Use: "probe FILE", Short: "Check that each server answers, with its key and in its role", Args: cobra.ExactArgs(1),
+		Use: "probe FILE", Short: "Check that each server answers with its key and in its role, and each mailbox takes a deposit", Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if retire, _ := cmd.Flags().GetBool("retire"); retire {
 				return inTurn(listProbe)(cmd, args)
@@ -226,5 +227,37 @@ func probe(ctx context.Context, s wire.Server, asMailbox bool) error {
 	if isMailbox := conn.Welcome.Quota > 0; isMailbox != asMailbox {
 		return errors.New("it is listed in the wrong role")
 	}
-	return nil
+	if !asMailbox {
+		return nil
+	}
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	return probeDeposit(conn, channel)
+}
+
+// probeDeposit leaves a few bytes in a new box, since a mailbox whose disk is full still answers.
+func probeDeposit(conn io.ReadWriter, box wire.Name) error {
+	_, key, _ := ed25519.GenerateKey(nil)
+	part := wire.Part{Data: []byte("probe")}
+	deposit := &wire.CheckIn{Slot: wire.NewSlot(key, box, 1, part.Data), Keep: []wire.PartID{part.ID}, Upload: []wire.Part{part}}
+	if _, err := conn.Write(wire.Append(nil, deposit)); err != nil {
+		return err
+	}
+	answer, err := wire.Read(conn)
+	var refusal wire.Refusal
+	switch answer := answer.(type) {
+	case nil:
+		return fmt.Errorf("it does not answer a deposit: %w", err)
+	case *wire.Refusal:
+		refusal = *answer
+	case *wire.CheckedIn:
+		if refusal = (wire.Refusal{Code: wire.RefusedFull, Limit: answer.Limit}); len(answer.Missing) == 0 {
+			return nil
+		}
+	default:
+		return errors.New("it answers a deposit with something else")
+	}
+	if refusal.Limit == wire.LimitAddressBoxes || refusal.Limit == wire.LimitAddressBytes {
+		return nil // This machine has probed too often today, which says nothing of the mailbox.
+	}
+	return &transport.RefusedError{Refusal: refusal}
 }

@@ -17,9 +17,11 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 )
 
-func serving(t *testing.T, role wire.Role) wire.Server {
+func serving(t *testing.T, role wire.Role) wire.Server { return servingWith(t, Options{Role: role}) }
+
+func servingWith(t *testing.T, options Options) wire.Server {
 	ready, done := make(chan wire.Server, 1), make(chan error, 1)
-	options := Options{Role: role, Dir: t.TempDir(), Listen: "127.0.0.1:0", Ready: func(s wire.Server) { ready <- s }}
+	options.Dir, options.Listen, options.Ready = t.TempDir(), "127.0.0.1:0", func(s wire.Server) { ready <- s }
 	go func() { done <- Run(t.Context(), options) }()
 	select {
 	case s := <-ready:
@@ -55,6 +57,15 @@ func TestProbeFindsWrongRolesAndKeys(t *testing.T) {
 		t.Fatal(out)
 	}
 	if out, after, err := onList(t, list, "probe", "--retire"); err != nil || !slices.Equal(after.Retiring, []wire.Key{impostor.Key, miscast.Key}) {
+		t.Fatal(out)
+	}
+}
+
+func TestProbeFindsAMailboxThatTakesNoDeposit(t *testing.T) {
+	options := Options{Role: wire.Mailbox}
+	options.Mailbox.MaxDisk = 1
+	list := &serverlist.List{Mailboxes: []wire.Server{servingWith(t, options)}}
+	if out, _, err := onList(t, list, "probe"); err == nil || !strings.Contains(out, "refuses deposits") {
 		t.Fatal(out)
 	}
 }
