@@ -72,6 +72,11 @@ func (v *Vault) RemoveDevices(namesOrIDs string) error {
 	return coded(v.vault.RemoveDevices(lines(namesOrIDs)))
 }
 
+// RemoveDevicesKeeping is RemoveDevices, but spares the hosted browsers in keep, one on each line.
+func (v *Vault) RemoveDevicesKeeping(namesOrIDs, keep string) error {
+	return coded(v.vault.RemoveDevicesKeeping(lines(namesOrIDs), lines(keep)))
+}
+
 // RecentChanges returns, as JSON, what some devices, one to a line, have changed since a time in Unix milliseconds, or if that is 0, lately.
 func (v *Vault) RecentChanges(namesOrIDs string, sinceMillis int64) (string, error) {
 	in := ops.Reviewing{Devices: lines(namesOrIDs)}
