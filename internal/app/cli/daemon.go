@@ -34,6 +34,13 @@ func (a *app) daemonCmd() *cobra.Command {
 				return err
 			}
 		}
+		if a.settings.Serve != "" {
+			stop, err := a.serveBeside(&cfg)
+			if err != nil {
+				return err
+			}
+			defer stop()
+		}
 		if notify {
 			go desktop.ShowAlarms(a.ctx, cfg)
 		}
@@ -52,7 +59,7 @@ func (a *app) daemonCmd() *cobra.Command {
 	// Turn it on to see why a peer is not reached. Its cost was not measured, and no journal entry covers it.
 	cmd.Flags().BoolVarP(&verbose, "verbose", "v", false, "log more")
 	a.settings.Register(cmd, networkSettings...)
-	a.settings.Register(cmd, "always-on", "auto-lock")
+	a.settings.Register(cmd, "always-on", "auto-lock", "serve", "advertise", "serve-flag")
 	return cmd
 }
 

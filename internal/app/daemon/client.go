@@ -40,6 +40,8 @@ type Config struct {
 	Passphrase func() ([]byte, error)
 	// Waiting, if set, is called once when another process keeps this one waiting.
 	Waiting func()
+	// Opened, if set, is called each time that a daemon has opened the vault, with a context that ends as it closes it. Its error ends the daemon.
+	Opened func(context.Context, *keystead.Vault) error
 }
 
 func (cfg Config) logger() *slog.Logger {

@@ -29,6 +29,11 @@ func Run(ctx context.Context, cfg Config, passphrase []byte) error {
 		if lastLock(cfg) != given { // The owner locked while it waited.
 			passphrase = nil
 		}
+		if err == nil && cfg.Opened != nil {
+			if err = cfg.Opened(h.closing, h.vault); err != nil {
+				_ = h.close()
+			}
+		}
 		if err == nil {
 			err = h.reside(ctx, passphrase)
 		}

@@ -31,6 +31,9 @@ type Settings struct {
 	ServersOnly bool
 	AlwaysOn    bool
 	AutoLock    time.Duration
+	// These are for the daemon's own server.
+	Serve                 string
+	Advertise, ServeFlags []string
 
 	set *pflag.FlagSet
 }
@@ -62,6 +65,11 @@ func (s *Settings) Flags() *pflag.FlagSet {
 	// Nearest entry: journal/fork-consistency.md.
 	s.set.BoolVar(&s.AlwaysOn, "always-on", false, "promise the other devices a regular beacon, so they warn early if it stops")
 	s.set.DurationVar(&s.AutoLock, "auto-lock", defaultAutoLock, "lock the daemon after this long unused; 0 never does")
+	// serve spares a household a rented server. It is off because it opens a port, and helps only on a machine that stays on.
+	// Turn it on for a NAS. See journal/a-server-at-home.md.
+	s.set.StringVar(&s.Serve, "serve", "", "have the daemon also run a private relay and mailbox for this vault at this `address`, such as :7443")
+	s.set.StringSliceVar(&s.Advertise, "advertise", nil, "the `host`, or host:port, at which that server is reached from outside; may be repeated")
+	s.set.StringSliceVar(&s.ServeFlags, "serve-flag", nil, "a further `flag` for that server, such as --acme; may be repeated")
 	return s.set
 }
 
@@ -99,6 +107,12 @@ func (s *Settings) Check() error {
 	}
 	if err := transport.CheckProxy(n.Proxy); err != nil {
 		return err
+	}
+	if _, port, err := net.SplitHostPort(s.Serve); s.Serve != "" && (err != nil || port == "" || port == "0") {
+		return errors.New("serve must be an address with a fixed port, such as :7443")
+	}
+	if s.Serve != "" && n.NoServers {
+		return errors.New("serve cannot be combined with no-servers")
 	}
 	if s.AutoLock < 0 {
 		return errors.New("auto-lock cannot be negative")
@@ -139,7 +153,7 @@ func Parse(text string) map[string]string {
 		if !ok {
 			value = "true"
 		}
-		if earlier, ok := values[name]; ok && (name == "peer" || name == "push-server") {
+		if earlier, ok := values[name]; ok && (name == "peer" || name == "push-server" || name == "advertise" || name == "serve-flag") {
 			value = earlier + "," + value
 		}
 		values[name] = value
