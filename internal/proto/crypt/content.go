@@ -34,12 +34,27 @@ func padded(n int) int {
 
 // Seal pads and encrypts a body or a piece of a snapshot under the key id, which the ring must hold.
 func (k Keyring) Seal(rand io.Reader, id format.KeyID, context format.Hash, plaintext []byte) []byte {
+	return k.seal(rand, id, context, plaintext, 0, padded(len(plaintext)))
+}
+
+// SealBulk is Seal, but compresses the listed spans, which ascend, if that makes the result smaller. All else stays out
+// of the compressor, so that no size says whether a guess of it was right.
+func (k Keyring) SealBulk(rand io.Reader, id format.KeyID, context format.Hash, plaintext []byte, listed []Span) []byte {
+	if len(listed) > 0 && len(plaintext) >= leastCompressed && len(plaintext) <= format.MaxBody {
+		if packed, room := compress(plaintext, listed); room < padded(len(plaintext)) {
+			return k.seal(rand, id, context, packed, isCompressed, room)
+		}
+	}
+	return k.Seal(rand, id, context, plaintext)
+}
+
+func (k Keyring) seal(rand io.Reader, id format.KeyID, context format.Hash, plaintext []byte, mark uint32, room int) []byte {
 	key, ok := k[id]
 	if !ok {
 		panic("crypt: sealing under a key that the ring lacks")
 	}
-	buf := make([]byte, 4+padded(len(plaintext)))
-	binary.BigEndian.PutUint32(buf, uint32(len(plaintext)))
+	buf := make([]byte, 4+room)
+	binary.BigEndian.PutUint32(buf, uint32(len(plaintext))|mark)
 	copy(buf[4:], plaintext)
 	dst := append(make([]byte, 0, keyIDSize+nonceSize+len(buf)+tagSize), id[:]...)
 	return key.Derive("content").Seal(rand, dst, buf, context[:])
@@ -54,7 +69,7 @@ func (k Keyring) Fits(sealed []byte) bool {
 	return ok
 }
 
-// Open is the inverse of Seal.
+// Open is the inverse of Seal and SealBulk.
 func (k Keyring) Open(context format.Hash, sealed []byte) ([]byte, error) {
 	return k.Opener().OpenInPlace(context, bytes.Clone(sealed))
 }
@@ -86,8 +101,15 @@ func (o *Opener) OpenInPlace(context format.Hash, sealed []byte) ([]byte, error)
 	}
 	nonce, text := sealed[:nonceSize], sealed[nonceSize:]
 	buf, err := o.derived.Open(text[:0], nonce, text, context[:])
-	if err != nil || len(buf) < 4 || uint64(binary.BigEndian.Uint32(buf)) > uint64(len(buf)-4) {
+	if err != nil || len(buf) < 4 {
 		return nil, ErrOpen
 	}
-	return buf[4 : 4+binary.BigEndian.Uint32(buf)], nil
+	length, buf := binary.BigEndian.Uint32(buf), buf[4:]
+	switch size := length &^ isCompressed; {
+	case uint64(size) > uint64(len(buf)):
+		return nil, ErrOpen
+	case size != length:
+		return decompress(buf[:size], len(buf))
+	}
+	return buf[:length], nil
 }

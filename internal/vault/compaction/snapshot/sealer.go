@@ -64,8 +64,8 @@ func (s *Sealer) Seal(pieces []*records.Piece) Sealed {
 	out := Sealed{Made: map[format.Hash][]byte{}}
 	for _, piece := range pieces {
 		if s.byPiece[piece] == nil {
-			for part := range slices.Chunk(piece.Data, format.ChunkSize) {
-				s.byPiece[piece] = append(s.byPiece[piece], s.seal(part))
+			for start := 0; start < len(piece.Data); start += format.ChunkSize {
+				s.byPiece[piece] = append(s.byPiece[piece], s.seal(piece, start))
 			}
 		}
 		for _, c := range s.byPiece[piece] {
@@ -79,10 +79,16 @@ func (s *Sealer) Seal(pieces []*records.Piece) Sealed {
 	return out
 }
 
-func (s *Sealer) seal(plain []byte) chunk {
+// seal returns the chunk of a piece that begins at start.
+func (s *Sealer) seal(piece *records.Piece, start int) chunk {
+	plain := piece.Data[start:min(start+format.ChunkSize, len(piece.Data))]
 	if c, ok := s.byText[sha256.Sum256(plain)]; ok {
 		return c
 	}
-	data := s.keys.Seal(s.rand, s.key, s.context, plain)
+	listed := piece.Listed()
+	for i, span := range listed {
+		listed[i] = crypt.Span{Start: span.Start - start, End: span.End - start}
+	}
+	data := s.keys.SealBulk(s.rand, s.key, s.context, plain, listed)
 	return chunk{sha256.Sum256(data), s.key, data}
 }
