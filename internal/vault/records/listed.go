@@ -67,7 +67,9 @@ type lister struct {
 	spans      []crypt.Span
 }
 
-func newLister(data []byte) *lister { return &lister{Reader: codec.Reader{Rest: data}, size: len(data)} }
+func newLister(data []byte) *lister {
+	return &lister{Reader: codec.Reader{Rest: data}, size: len(data)}
+}
 
 func (l *lister) at() int { return l.size - len(l.Rest) }
 

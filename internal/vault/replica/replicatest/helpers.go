@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"slices"
@@ -389,7 +390,12 @@ func LargeFolder(t *testing.T) (laptop, phone *Device) {
 	laptop, phone = d[0], d[1]
 	entries := make([]transfer.Entry, FolderSize)
 	for i := range entries {
-		entries[i] = transfer.Entry{Path: fmt.Sprint("old/", strings.Repeat("n", 200), i), Fields: map[string]string{"password": "p"}}
+		name := "" // It must not compress, or the move would fit one page.
+		for part := range 5 {
+			sum := sha256.Sum256(fmt.Append(nil, i, part))
+			name += base64.RawURLEncoding.EncodeToString(sum[:])
+		}
+		entries[i] = transfer.Entry{Path: fmt.Sprint("old/", name, i), Fields: map[string]string{"password": "p"}}
 	}
 	laptop.importAll(entries)
 	Meet(d...)
