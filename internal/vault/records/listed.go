@@ -136,6 +136,11 @@ func listedOf(key string, value []byte) int {
 	switch key {
 	case codec.KeyPath, codec.KeyState, codec.KeyCreated:
 		return len(value)
+	case codec.KeySource: // It is framing up to the other product's name for the item.
+		if r := (codec.Reader{Rest: value[min(len(value), codec.SourceItemAt):]}); len(r.List(1)) > 0 {
+			r.Uvarint()
+			return len(value) - len(r.Rest)
+		}
 	case "fusername", "femail":
 		if user := string(value); (Record{User: user}).Login() == user && !site.IsToken(user) {
 			return len(user)
