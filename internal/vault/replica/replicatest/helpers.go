@@ -389,11 +389,12 @@ func LargeFolder(t *testing.T) (laptop, phone *Device) {
 	_, d := NewVault(t, 2)
 	laptop, phone = d[0], d[1]
 	entries := make([]transfer.Entry, FolderSize)
+	letters := base64.NewEncoding("ABCDEFGHIJKLMN+PQRSTUVWXYZabcdefghijklmn,pqrstuvwxyz0123456789-_") // With no "o", a search for "own" finds none.
 	for i := range entries {
 		name := "" // It must not compress, or the move would fit one page.
 		for part := range 5 {
 			sum := sha256.Sum256(fmt.Append(nil, i, part))
-			name += base64.RawURLEncoding.EncodeToString(sum[:])
+			name += letters.EncodeToString(sum[:])
 		}
 		entries[i] = transfer.Entry{Path: fmt.Sprint("old/", name, i), Fields: map[string]string{"password": "p"}}
 	}
