@@ -1287,3 +1287,7 @@ This has had no second reader.
 | Test | Change | Why |
 |---|---|---|
 | `TestTheCapIsAnnouncedBehindAProxy` | It wants a ticket in the Welcome, where it wanted none | A client behind a proxy can now use one, [through a gateway](gateways.md) |
+
+## The large folder's names
+
+`replicatest.LargeFolder` needs a move that passes one page, and gave its records names of 200 equal letters. Those now compress, so twenty tests stopped at their own check, "the edit fits one page". The names are now 215 characters of hashes. No assertion or limit changed.

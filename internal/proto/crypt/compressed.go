@@ -66,7 +66,7 @@ func compress(plain []byte, listed []Span) (packed []byte, room int) {
 		packed = binary.BigEndian.AppendUint32(packed, uint32(size))
 	}
 	buf := bytes.NewBuffer(append(packed, secrets...))
-	w := deflaters.Get().(*flate.Writer) //nolint:errcheck // it holds nothing else
+	w := deflaters.Get().(*flate.Writer)
 	defer deflaters.Put(w)
 	w.Reset(buf)
 	_, _ = w.Write(text) // A buffer takes all.
@@ -86,9 +86,9 @@ func decompress(packed []byte, room int) ([]byte, error) {
 		return nil, ErrOpen
 	}
 	text := make([]byte, outlined)
-	r := inflaters.Get().(io.ReadCloser) //nolint:errcheck // it holds nothing else
+	r := inflaters.Get().(io.ReadCloser)
 	defer inflaters.Put(r)
-	_ = r.(flate.Resetter).Reset(bytes.NewReader(rest[hidden:]), nil) //nolint:errcheck // as package flate promises
+	_ = r.(flate.Resetter).Reset(bytes.NewReader(rest[hidden:]), nil)
 	if _, err := io.ReadFull(r, text); err != nil {
 		return nil, ErrOpen
 	}
