@@ -25,7 +25,7 @@ var plantedInHistory = []bug{
 	{"checkpoint over late edits used", "vault/compaction/basis/basis.go", "!m.Paired() && m.ID != bs.local.ID", "false"},
 	{"checkpoint over a late checkpoint used", "vault/history/questions.go", "k.HasValues() || k == format.Checkpoint", "k.HasValues()"},
 	{"checkpoint used before its snapshot", "vault/compaction/basis/basis.go", "!bs.chunks.HasAll(k.SnapshotChunks()) || ", ""},
-	{"piece reused although it has changed", "vault/compaction/snapshot/sealer.go", "\tdata := s.keys.Seal(", "for sum, other := range s.byText {\nif sum[0] < 64 {\nreturn other\n}\n}\ndata := s.keys.Seal("},
+	{"piece reused although it has changed", "vault/compaction/snapshot/sealer.go", "\tdata := s.keys.SealBulk(", "for sum, other := range s.byText {\nif sum[0] < 64 {\nreturn other\n}\n}\ndata := s.keys.SealBulk("},
 	{"checkpoint written on stale word", "vault/compaction/summary/due.go", "|| !sw.HeardSinceDue() ", ""},
 	{"checkpoint written without word", "vault/compaction/summary/due.go", "sw.MisjudgesWait()) && sw.myTurn() ||", "sw.MisjudgesWait()) ||"},
 
