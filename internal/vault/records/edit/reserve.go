@@ -38,13 +38,18 @@ func (e *Editor) keepReserves(r *records.Merged, h records.Heads) {
 		}
 	}
 	e.dropReserves(r, h, e.State.HasChunks)
-	written := map[records.KeyedValue]bool{}
+	written, newer := map[records.KeyedValue]bool{}, map[string]int64{}
 	var accepted []Staged
 	chunks := e.Chunks
 	for _, w := range slices.Concat(values, r.Recalled(h)) {
 		if v := w.FieldValue(); !written[v] && e.State.HasChunks(w) {
 			header := e.Header(r.ID(), 0)
 			written[v], header.Time = true, w.Of.Header().Time
+			// Only their dates order reserves, so each must be earlier than that of the value which came after it.
+			if next, has := newer[v.Key]; has {
+				header.Time = max(min(header.Time, next-1), 0)
+			}
+			newer[v.Key] = header.Time
 			reserve, made := w.Plain().Reserve(), map[string]codec.ChangeID{}
 			if w.IsReserve() {
 				reserve.Flags = w.Flags // One that is held stays so.
