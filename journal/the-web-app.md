@@ -75,7 +75,7 @@ Those are medians of six starts. With all 3,000 records saved singly, the first 
 One story runs in all three engines. The fingerprint, by a virtual authenticator, and the full quota run only in Chromium. The camera is a canvas, in Chromium and Firefox. A dropped connection to the database is tested only under the store.
 WebKit's driver lost about one browser in twenty as it started, for a reason that I did not find, so the rig starts it again.
 
-`-run Kills -kills N` kills the whole browser while it saves, with the laptop offline, and looks for each confirmed save after the restart. 30 kills lost none of 72 saves in Chromium, and none of 89 in Firefox, with no alarm.
+`-run Kills -kills N` kills the whole browser while it saves, with the laptop offline, and looks for each confirmed save after the restart. In Chromium 200 kills lost none of 552 saves, and in Firefox 30 lost none of 89, with no alarm. I stopped Firefox's run of 200 after half an hour, with no failure so far.
 WebKit's driver keeps no profile, so it was not killed. No power was cut.
 
 I also ran the built programs once by a script: `web` and a server with certificates from files, Chromium at a phone's size over `https` and `wss`, an export under a subfolder of a plain file server, and a vault made in the browser that then paired a computer.
