@@ -26,6 +26,7 @@ type device struct {
 	plan   workload.LightDevice // Away has only what is still to come
 	addr   netip.Addr           // zero unless on loopback
 	paths  []path
+	doors  []path // to its gateways
 	passes courier.Passes
 
 	held     holdings
@@ -42,12 +43,13 @@ type device struct {
 
 // visit is one time online.
 type visit struct {
-	courier *courier.Courier
-	budget  paths.Budget
-	since   time.Duration // when it was due
-	missed  holdings      // what had been sent by then, until it has that
-	storing bool          // it came with an edit, which no mailbox has confirmed
-	clock   clock.Clock   // as a scheduler's: it is never zero, which means no time
+	courier    *courier.Courier
+	budget     paths.Budget
+	since      time.Duration // when it was due
+	missed     holdings      // what had been sent by then, until it has that
+	storing    bool          // it came with an edit, which no mailbox has confirmed
+	clock      clock.Clock   // as a scheduler's: it is never zero, which means no time
+	forwarding []*route      // those with datagrams gathered
 	dialler
 	talk
 	depositor
@@ -90,6 +92,7 @@ func (d *device) makePaths() {
 	for i := range d.paths {
 		d.paths[i] = path{place: &d.vault.places[i], device: d}
 	}
+	d.makeDoors()
 }
 
 // mintTickets gives a device those that its last handshakes, an hour ago, would have brought.
@@ -110,6 +113,7 @@ func (d *device) mintTickets() {
 			sealed.Origin = datagram.NetworkOf(d.addr)
 		}
 		sealed.SentTo(sealed.Origin, then)
+		d.sentThrough(&sealed, pass, then)
 		pass.Ticket = datagram.Ticket{Sealed: [datagram.TicketSize]byte(c.minters[p.server].Seal(&sealed)), Secret: sealed.Secret, Stamp: uint64(then.UnixMilli())}
 		d.passes.Put(p.Path, pass)
 	}
@@ -175,6 +179,9 @@ func (d *device) endVisit() {
 	for i := range d.paths {
 		d.paths[i].hangUp()
 		d.paths[i].standing = standing{}
+	}
+	for i := range d.doors {
+		d.doors[i].hangUp()
 	}
 	d.visit = nil
 }
@@ -267,6 +274,7 @@ func (d *device) flush() (wake time.Duration, news bool) {
 			d.hear(p, a)
 		}
 	}
+	d.sendForwards()
 	return wake, news
 }
 
@@ -310,9 +318,11 @@ func (d *device) receive(p *path, m wire.Message) {
 }
 
 func (d *device) pathOf(wanted *wire.Path) *path {
-	for i := range d.paths {
-		if d.paths[i].Channel == wanted.Channel {
-			return &d.paths[i]
+	for _, paths := range [][]path{d.paths, d.doors} {
+		for i := range paths {
+			if paths[i].Channel == wanted.Channel {
+				return &paths[i]
+			}
 		}
 	}
 	panic("the courier names a path that it was not given")

@@ -261,6 +261,7 @@ func (d *device) reviewHunt() {
 }
 
 func (d *device) want(choices []routes.Choice) {
+	choices = d.withoutStandby(choices)
 	wants := make([]courier.Want, 0, len(choices))
 	for i := range d.paths {
 		p := &d.paths[i]
@@ -291,7 +292,7 @@ func (d *device) want(choices []routes.Choice) {
 		}
 		wants = append(wants, want)
 	}
-	d.courier.Want(wants)
+	d.courier.Want(d.withGateways(wants))
 }
 
 // seemsAlive reports whether a path is to one of a list's dead mailboxes, and the device has yet to find that out.

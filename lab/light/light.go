@@ -28,6 +28,8 @@ type Fleet struct {
 	Listed Listed
 	// NoTickets has the devices begin without any.
 	NoTickets bool
+	// WithoutUDP is for the devices that have none.
+	WithoutUDP WayWithoutUDP
 	// CheckOneIn leaves the signatures of an honest mailbox's other receipts unchecked. Each costs as much as the rest of a read.
 	CheckOneIn int
 	// Week is how many edits of the past week lie in each of a standing vault's boxes.

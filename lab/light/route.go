@@ -25,14 +25,15 @@ const (
 // route keeps a path connected for as long as the courier wants that, by the product's rules for redials.
 type route struct {
 	*path
-	conn    *transport.Conn
-	corked  []byte // what leaves with Hello
-	dropped bool
-	retry   paths.Backoff
-	dialled time.Time
-	cancel  context.CancelFunc // ends the dial that is under way
-	waiting bool               // for the next
-	timer   *time.Timer
+	conn     *transport.Conn
+	corked   []byte // what leaves with Hello
+	forwards []byte // see forward
+	dropped  bool
+	retry    paths.Backoff
+	dialled  time.Time
+	cancel   context.CancelFunc // ends the dial that is under way
+	waiting  bool               // for the next
+	timer    *time.Timer
 }
 
 func (p *path) connect() {
@@ -63,6 +64,10 @@ func (r *route) drop() {
 }
 
 func (r *route) write(m wire.Message) {
+	if m, ok := m.(*wire.Forward); ok {
+		r.forward(m)
+		return
+	}
 	if r.corked != nil {
 		r.corked = wire.Append(r.corked, m)
 	} else if r.conn != nil {
@@ -183,7 +188,13 @@ func (r *route) read(conn *transport.Conn) {
 			r.tell(func() { r.lost(err) })
 			return
 		}
-		r.tell(func() { r.device.courier.Read(r.Path, m) })
+		r.tell(func() {
+			if m, ok := m.(*wire.Forwarded); ok {
+				r.takeForwarded(m)
+				return
+			}
+			r.device.courier.Read(r.Path, m)
+		})
 	}
 }
 

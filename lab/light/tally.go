@@ -16,6 +16,7 @@ const (
 	CheckIns   Count = "check_ins"
 	Packets    Count = "packets"
 	Datagrams  Count = "datagrams"
+	Forwarded  Count = "forwarded" // datagrams, through a gateway
 	Dials      Count = "dials"
 	Receipts   Count = "receipts_checked"
 )

@@ -1,7 +1,7 @@
 // Package storm gives one real mailbox its part of the storm, at any multiple of the load, and with a failure at the peak.
 //
 // That mailbox stands for the 27 of 40 that live. Light devices, 40 to 150 ms away, have all their living ranks on it,
-// and the dead ones on a server that never answers. Their relays are ideal. See docs/develop/fleets.md and journal/the-storm-rig.md.
+// and the dead ones on a server that never answers. Their relays are ideal, unless real ones are asked for. See docs/develop/fleets.md and journal/the-storm-rig.md.
 package storm
 
 import (
@@ -14,10 +14,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead/lab/child"
+	"keystead.example/keystead/lab/light"
 )
 
 // Roles must be passed to child.Main.
-func Roles() []child.Role { return []child.Role{mailboxRole, devicesRole} }
+func Roles() []child.Role { return []child.Role{mailboxRole, relayRole, devicesRole} }
 
 // The failures.
 const (
@@ -39,6 +40,8 @@ type options struct {
 	Seed            int64
 	Length          time.Duration
 	Public, Profile bool
+	Relays          bool
+	WithoutUDP      light.WayWithoutUDP
 }
 
 // Command returns the storm command.
@@ -77,6 +80,10 @@ The filled store stays in DIR for the next run, with the mailbox's last metrics.
 	f.Float64SliceVar(&loads, "load", []float64{1}, "multiples of the load for each core, in the order to try them")
 	f.Float64Var(&o.Standing, "standing", 1, "share of the devices that stay online to include; 0 shows the cost of returns alone")
 	f.Float64Var(&o.NoUDP, "no-udp", 0.3, "share of devices without UDP")
+	// --relays shows what relays spend, and lets them be gateways. It is off because every device then holds two connections, which
+	// the limit on open files allows only at a small load. Turn it on to compare ways without UDP. See journal/gateways.md.
+	f.BoolVar(&o.Relays, "relays", false, "run five real relays, on one more processor")
+	f.StringVar((*string)(&o.WithoutUDP), "without-udp", "", "the `way` of devices without UDP: gateways, which needs --relays, or fewer-connections (default: a connection to each server)")
 	f.IntVar(&o.Cores, "cores", 2, "processors for the mailbox")
 	f.StringVar(&o.Fault, "fault", "", "a failure at the peak")
 	f.Int64Var(&o.Seed, "seed", 1, "draws the vaults and their returns; another needs a new store")
@@ -94,6 +101,8 @@ func (o *options) check(loads []float64) error {
 		return errors.New("--dir is required")
 	case o.Fault != "" && !slices.Contains(faults, o.Fault):
 		return fmt.Errorf("--fault is one of %v", faults)
+	case o.WithoutUDP != light.ByConnection && o.WithoutUDP != light.ByFewerConnections && (o.WithoutUDP != light.ByGateway || !o.Relays):
+		return errors.New("--without-udp is fewer-connections, or with --relays gateways")
 	case o.Cores < 1 || o.Length <= returnsOver+time.Second:
 		return fmt.Errorf("--cores must be at least 1, and --for over %v", returnsOver+time.Second)
 	case !(o.Standing >= 0 && o.Standing <= 1):

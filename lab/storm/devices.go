@@ -34,8 +34,7 @@ func runDevices(parent *child.Pipe) error {
 		return err
 	}
 	network := light.OwnAddresses(job.Options.block())
-	network.Servers = make([]netip.AddrPort, len(f.Servers))
-	network.Servers[realMailbox], f.List[realMailbox].Addr = job.Mailbox, job.Mailbox.String()
+	network.Servers = job.Options.place(f, job.Mailbox)
 	crowd, err := light.NewCrowd(f, network, job.Index, job.Of)
 	if err != nil {
 		return err

@@ -23,17 +23,22 @@ const (
 	editsInAWeek = 7
 )
 
-// The servers of the fleet. Its relays are left out.
-const realMailbox, deadMailbox = 2, 3
+// The fleet's relays come before these.
+func realMailbox(f *light.Fleet) int { return f.Relays }
+func deadMailbox(f *light.Fleet) int { return f.Relays + 1 }
 
 // fleet returns the light devices of a run.
 func (o *options) fleet() (*light.Fleet, error) {
 	share := o.Load * float64(o.Cores) / plannedCores / living
-	w, err := workload.Parse(fmt.Appendf(nil, `{"seed": %d, "duration": "%v", "vaults": 1, "relays": 2, "mailboxes": 2, "no_udp": %v,
-		"light": {"vaults": %.0f, "standing_vaults": %.0f, "standing_online": %v, "off_relays": 1},
+	relays, offRelays := 2, 1
+	if o.Relays {
+		relays, offRelays = realRelays, 0
+	}
+	w, err := workload.Parse(fmt.Appendf(nil, `{"seed": %d, "duration": "%v", "vaults": 1, "relays": %d, "mailboxes": 2, "no_udp": %v,
+		"light": {"vaults": %.0f, "standing_vaults": %.0f, "standing_online": %v, "off_relays": %d},
 		"devices_per_vault": {"2": 20, "5": 60, "8": 20}, "record_bytes": {"median": 500, "max": 2000}, "presence": {"always_on": 1},
 		"storm": {"for": "10ms", "over": "%v", "with_edit": 0.1}}`,
-		o.Seed, o.Length, o.NoUDP, math.Ceil(share*stormVaults), share*o.Standing*standingVaults, standingOnline, returnsOver))
+		o.Seed, o.Length, relays, o.NoUDP, math.Ceil(share*stormVaults), share*o.Standing*standingVaults, standingOnline, offRelays, returnsOver))
 	if err != nil {
 		return nil, err
 	}
@@ -41,13 +46,13 @@ func (o *options) fleet() (*light.Fleet, error) {
 	if err != nil {
 		return nil, err
 	}
-	plan.Servers[deadMailbox].Faults = []workload.Fault{{Span: workload.Span{From: -time.Hour, Until: time.Hour}, Do: workload.Offline}}
 	f := &light.Fleet{
 		Plan: plan, List: make([]wire.Server, len(plan.Servers)), Listed: light.Listed{Living: living, Dead: dead},
 		Distance:  light.Distance{Least: 40 * time.Millisecond, Most: 150 * time.Millisecond, Loss: 0.005},
-		NoTickets: o.Fault == expiredTickets, CheckOneIn: 50, Week: editsInAWeek,
+		NoTickets: o.Fault == expiredTickets, CheckOneIn: 50, Week: editsInAWeek, WithoutUDP: o.WithoutUDP,
 	}
-	f.List[realMailbox].Key = wire.Key(keyOf(f)[ed25519.SeedSize:])
+	plan.Servers[deadMailbox(f)].Faults = []workload.Fault{{Span: workload.Span{From: -time.Hour, Until: time.Hour}, Do: workload.Offline}}
+	f.List[realMailbox(f)].Key = wire.Key(keyOf(f)[ed25519.SeedSize:])
 	return f, nil
 }
 

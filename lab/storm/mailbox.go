@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"runtime/pprof"
@@ -41,6 +42,10 @@ func runMailbox(parent *child.Pipe) error {
 	disk, failed := &faultyDisk{FS: vfs.Default}, make(chan error, 2)
 	o := servercmd.Options{Role: wire.Mailbox, Dir: job.Options.runDir(), Listen: job.Listen, Key: keyOf(f), MetricsListen: "127.0.0.1:0"}
 	o.Mailbox.FS = disk
+	// It needs only the relays' hosts, and so any port.
+	if err := job.Options.follow(f, netip.AddrPortFrom(job.Options.host(), 1), &o); err != nil {
+		return err
+	}
 	servercmd.TuneProcess(o.Role)
 	o.Ready = func(entry wire.Server) {
 		go func() {

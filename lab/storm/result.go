@@ -17,17 +17,19 @@ import (
 
 	"keystead.example/keystead/internal/host/sleep"
 	"keystead.example/keystead/internal/server/servercmd"
+	"keystead.example/keystead/lab/child"
 	"keystead.example/keystead/lab/gauge"
 	"keystead.example/keystead/lab/light"
 )
 
 // result is what one load showed. Waits are in seconds, at the median, p99 and most. One that had not ended counts until the end.
 type result struct {
-	Load     float64 `json:"load"`
-	Cores    int     `json:"cores"`
-	Standing float64 `json:"standing"`
-	NoUDP    float64 `json:"no_udp"`
-	Fault    string  `json:"fault,omitempty"`
+	Load       float64             `json:"load"`
+	Cores      int                 `json:"cores"`
+	Standing   float64             `json:"standing"`
+	NoUDP      float64             `json:"no_udp"`
+	Fault      string              `json:"fault,omitempty"`
+	WithoutUDP light.WayWithoutUDP `json:"way_without_udp,omitempty"`
 	// Holds says that all were current within 5 s at p99, and 30 s at most.
 	Holds        bool       `json:"holds"`
 	Current      [3]float64 `json:"return_to_current_s"`
@@ -41,6 +43,8 @@ type result struct {
 	Connections int       `json:"peak_connections"`
 	Leases      int       `json:"peak_leases"`
 	RSS         int       `json:"peak_rss_mib"`
+
+	Relays relayLoad `json:"relays,omitzero"`
 
 	// Late is how late the devices' timers ran at p99. Over 50 ms, their processors have spread the load out.
 	Late      float64             `json:"timers_late_ms"`
@@ -67,16 +71,17 @@ func (r *result) take(t *light.Tally) {
 func (r *run) watch(ctx context.Context, start time.Time, found *result) error {
 	const every = 2 * time.Second
 	first, err := stat(r.mailbox.PID())
-	last, devices := first, r.devicesCPU()
+	last, devices, relays := first, cpuOf(r.devices), cpuOf(r.relays)
 	for at := every; err == nil && at <= r.Length; at += every {
 		var now procfs.ProcStat
 		if err = sleep.For(ctx, time.Until(start.Add(at-every/20))); err == nil {
 			now, err = stat(r.mailbox.PID())
 		}
 		found.CoresUsed = append(found.CoresUsed, math.Round(10*(now.CPUTime()-last.CPUTime())/every.Seconds())/10)
-		last, found.DeviceCPU, found.RSS = now, round(r.devicesCPU()-devices), max(found.RSS, now.ResidentMemory()>>20)
+		last, found.DeviceCPU, found.RSS = now, round(cpuOf(r.devices)-devices), max(found.RSS, now.ResidentMemory()>>20)
+		r.watchRelays(ctx, every/4, relays, &found.Relays)
 		// A mailbox that is out of descriptors, or far behind, may not answer.
-		if metrics, failed := r.scrape(ctx, every/2); failed == nil {
+		if metrics, failed := scrape(ctx, r.runDir(), every/2); failed == nil {
 			found.Connections, found.Leases = max(found.Connections, metric(metrics, "connections")), max(found.Leases, metric(metrics, "leases"))
 			err = errors.Join(err, os.WriteFile(filepath.Join(r.Dir, "metrics.txt"), metrics, 0o600))
 		}
@@ -93,18 +98,18 @@ func stat(pid int) (procfs.ProcStat, error) {
 	return p.Stat()
 }
 
-func (r *run) devicesCPU() (seconds float64) {
-	for _, p := range r.devices {
+func cpuOf(processes []*child.Process) (seconds float64) {
+	for _, p := range processes {
 		s, _ := stat(p.PID()) // One that has ended fails the run when its tally is due.
 		seconds += s.CPUTime()
 	}
 	return seconds
 }
 
-func (r *run) scrape(ctx context.Context, within time.Duration) ([]byte, error) {
+func scrape(ctx context.Context, dir string, within time.Duration) ([]byte, error) {
 	ctx, stop := context.WithTimeout(ctx, within)
 	defer stop()
-	addr, err := os.ReadFile(filepath.Join(r.runDir(), servercmd.MetricsFile))
+	addr, err := os.ReadFile(filepath.Join(dir, servercmd.MetricsFile))
 	if err != nil {
 		return nil, err
 	}

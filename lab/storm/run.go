@@ -51,10 +51,10 @@ func findKnee(ctx context.Context, o options, loads []float64, out, log io.Write
 // run is the processes of one load.
 type run struct {
 	options
-	mailboxCores cores
-	mailbox      *child.Process
-	addr         netip.AddrPort
-	devices      []*child.Process
+	mailboxCores    cores
+	mailbox         *child.Process
+	addr            netip.AddrPort
+	devices, relays []*child.Process
 }
 
 // leastProcesses keeps each one's connections within the limit on open files.
@@ -69,7 +69,7 @@ func (r *run) play(ctx context.Context) (*result, error) {
 		return nil, err
 	}
 	start := time.Now().Add(light.LeastWarmUp(f.Light) + 6*time.Second) // in which the mailbox reads its indexes
-	for _, p := range append(r.devices, r.mailbox) {
+	for _, p := range r.processes() {
 		if err := p.Send(start); err != nil {
 			return nil, err
 		}
@@ -82,7 +82,7 @@ func (r *run) play(ctx context.Context) (*result, error) {
 			return nil, err
 		}
 	}
-	found := &result{Load: r.Load, Cores: r.Cores, Standing: r.Standing, NoUDP: r.NoUDP, Fault: r.Fault}
+	found := &result{Load: r.Load, Cores: r.Cores, Standing: r.Standing, NoUDP: r.NoUDP, WithoutUDP: r.WithoutUDP, Fault: r.Fault}
 	if err := r.watch(ctx, start, found); err != nil {
 		return nil, err
 	}
@@ -108,6 +108,8 @@ func (r *run) prepare(f *light.Fleet) (err error) {
 	if err := r.copyStore(f); err != nil {
 		return err
 	} else if err := r.startMailbox(); err != nil {
+		return err
+	} else if deviceCores, err = r.startRelays(deviceCores); err != nil {
 		return err
 	}
 	of := max(deviceCores.Count(), leastProcesses)
@@ -146,8 +148,12 @@ func (r *run) restart() (err error) {
 	return errors.Join(err, r.startMailbox())
 }
 
+func (r *run) processes() []*child.Process {
+	return append(slices.Concat(r.devices, r.relays), r.mailbox)
+}
+
 func (r *run) end() {
-	for _, p := range append(r.devices, r.mailbox) {
+	for _, p := range r.processes() {
 		if p != nil {
 			p.Kill()
 		}

@@ -52,7 +52,7 @@ func (o *options) seed(ctx context.Context, f *light.Fleet, log io.Writer) error
 	if err := errors.Join(os.RemoveAll(label), os.RemoveAll(o.seedDir())); err != nil {
 		return err
 	}
-	if err := seeded.Seed(ctx, realMailbox, o.seedDir(), keyOf(f)); err != nil {
+	if err := seeded.Seed(ctx, realMailbox(f), o.seedDir(), keyOf(f)); err != nil {
 		return err
 	}
 	text, err := json.Marshal(contents{o.Seed, all.Light.Vaults, all.Light.StandingVaults, time.Now()})
@@ -77,7 +77,7 @@ func (o *options) copyStore(f *light.Fleet) error {
 		data, err := os.ReadFile(from)
 		return errors.Join(err, os.WriteFile(to, data, 0o600))
 	})
-	return errors.Join(err, f.SeedTickets(realMailbox, o.runDir()))
+	return errors.Join(err, f.SeedTickets(realMailbox(f), o.runDir()))
 }
 
 // chill takes the run's store out of the system's memory.

@@ -18,16 +18,22 @@ type cores struct{ unix.CPUSet }
 func splitCores(n int) (mailbox, devices cores, err error) {
 	if err := unix.SchedGetaffinity(0, &devices.CPUSet); err != nil {
 		return mailbox, devices, err
-	} else if devices.Count() <= n {
-		return mailbox, devices, fmt.Errorf("this process has %d processors, which leaves the devices none", devices.Count())
 	}
-	for i := 0; mailbox.Count() < n; i++ {
+	return devices.split(n)
+}
+
+// split takes so many for servers, and leaves the rest.
+func (c cores) split(n int) (servers, devices cores, err error) {
+	if devices = c; devices.Count() <= n {
+		return servers, devices, fmt.Errorf("this process has %d processors, which leaves the devices none", devices.Count())
+	}
+	for i := 0; servers.Count() < n; i++ {
 		if devices.IsSet(i) {
-			mailbox.Set(i)
+			servers.Set(i)
 			devices.Clear(i)
 		}
 	}
-	return mailbox, devices, nil
+	return servers, devices, nil
 }
 
 // start runs a role on these processors alone. A child has those of the thread that starts it.

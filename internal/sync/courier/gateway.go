@@ -68,10 +68,13 @@ func (c *Courier) trusts(l *line) bool {
 	return c.valid(l.pass) && (c.mayDetour(l) && l.pass.Doubt != NotForwarded || l.pass.Doubt == 0 && !l.NoUDP)
 }
 
+// NetworkAt returns the network that a device seems to be on while it uses a gateway.
+func NetworkAt(gateway wire.Key) Network { return Network(binary.BigEndian.Uint32(gateway[:])) }
+
 // networkOf returns where a line's server sees it come from.
 func (c *Courier) networkOf(l *line) Network {
 	if l.indirect && l.via != nil {
-		return Network(binary.BigEndian.Uint32(l.via.Path.Server.Key[:]))
+		return NetworkAt(l.via.Path.Server.Key)
 	}
 	return c.network
 }
