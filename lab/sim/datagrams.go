@@ -16,6 +16,7 @@ import (
 type datagramSettings struct {
 	datagrams bool
 	rough     bool // the seed gives each device's network its faults
+	gateways  bool // relays are
 	dozing    bool // in the middle of a long wait
 }
 
@@ -78,6 +79,7 @@ func (d *device) newCarrier() *carrier {
 		h.udp.source = d.w.env.Stream("datagrams of " + d.Name)
 		if h.udp.random = rand.New(h.udp.source); d.w.rough {
 			h.udp.roughen()
+			h.udp.off = d.w.gateways && h.udp.random.IntN(2) == 0
 		}
 	}
 	world := &courier.World{Wall: d.Wall, Rand: h.udp.source, Mono: func() time.Duration {
@@ -131,7 +133,7 @@ func (c *carrier) steer() {
 		}
 		wants = append(wants, want)
 	}
-	c.tell(func() { c.Want(wants) })
+	c.tell(func() { c.Want(c.withGateways(wants)) })
 }
 
 // tell gives the courier an event. What follows from it waits until the core's step, if one is under way, is over.

@@ -130,6 +130,8 @@ func (s *server) handle(c *conn, m wire.Message) {
 	honest := func(m wire.Message) wire.Message { return s.serve(c, m) }
 	if p, ok := m.(*wire.Packet); ok {
 		s.forward(c, p.Peer, &wire.Packet{Peer: c.id, Data: p.Data})
+	} else if f, ok := m.(*wire.Forward); ok {
+		s.passOn(c, f)
 	} else if s.liar != nil {
 		s.emit(c, s.liar.Serve(s.w.env.Time(), c.forLiar(), m, honest))
 	} else {

@@ -27,6 +27,7 @@ type udpNetwork struct {
 }
 
 type udpFaults struct {
+	off       bool          // the device knows that it has none, as a browser does. It needs gateways
 	dropsFrom int           // the size from which all are dropped, if any are
 	forgets   time.Duration // how long its NAT keeps an unused mapping, if not for ever
 	samePort  bool          // it gives the same port again, so that the server notices nothing
@@ -41,13 +42,15 @@ func (u *udpNetwork) roughen() {
 	}
 }
 
-// shapeUDP reads any of "blocked", "small", "messy", "nat TIME", "firewall TIME" and "moved". Faults that are left out end.
+// shapeUDP reads any of "off", "blocked", "small", "messy", "nat TIME", "firewall TIME" and "moved". Faults that are left out end.
 func (d *device) shapeUDP(l *line) {
 	u := &d.hardware().udp
 	for u.udpFaults = (udpFaults{}); len(l.words) > 0; {
 		switch word := l.word(); word {
 		case "blocked":
 			u.dropsFrom = 1
+		case "off":
+			u.off = d.w.gateways
 		case "small":
 			u.dropsFrom = 1000
 		case "messy":
@@ -61,6 +64,9 @@ func (d *device) shapeUDP(l *line) {
 		default:
 			env.Fail("script", "unknown fault %q", word)
 		}
+	}
+	if d.w.gateways && d.carrier != nil {
+		d.carrier.steer()
 	}
 }
 
@@ -118,7 +124,7 @@ func (c *carrier) transmit(r *route, b []byte) {
 	if !ok && (!h.udp.samePort || !socket.addr.IsValid()) {
 		h.udp.port++
 		socket.addr = netip.AddrPortFrom(d.address(), h.udp.port)
-		r.server.callers[socket.addr] = caller{c, r.path}
+		r.server.callers[socket.addr] = caller{carrier: c, path: r.path}
 	}
 	socket.usedAt = d.w.env.Now
 	c.sockets[r.path] = socket
@@ -129,6 +135,7 @@ func (c *carrier) transmit(r *route, b []byte) {
 type caller struct {
 	*carrier
 	path wire.Path
+	flow *flow // if he comes through a gateway
 }
 
 // udpPort is a server's booth.
@@ -136,6 +143,7 @@ type udpPort struct {
 	booth   *booth.Booth
 	source  *rand.ChaCha8
 	callers map[netip.AddrPort]caller
+	flows   map[flow]uint16 // a gateway's ports
 	tickAt  time.Time
 }
 
@@ -183,6 +191,10 @@ func (s *server) issue(c *conn) *datagram.Ticket {
 
 func (s *server) transmit(to booth.Addr, b []byte) {
 	c, b := s.callers[to.Remote], bytes.Clone(b)
+	if c.flow != nil {
+		c.flow.passBack(b)
+		return
+	}
 	c.d.fly(&c.d.hardware().down, s, b, func() {
 		if socket, ok := c.socket(c.path); ok && socket.addr == to.Remote {
 			c.d.process(min(len(b)/(2*datagram.BareSize), 1), func() {
@@ -199,7 +211,9 @@ func (s *server) take(from netip.AddrPort, b []byte) {
 	if !s.booth.Take(s.w.env.Time(), booth.Addr{Remote: from}, b, r) {
 		return
 	}
-	c := s.member(s.callers[from], r.Member)
+	who := s.callers[from]
+	who.path.Channel = r.Channel
+	c := s.member(who, r.Member)
 	switch r.Message.(type) {
 	case *wire.Ping:
 		s.booth.Answer(r, &wire.Pong{})

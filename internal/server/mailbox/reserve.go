@@ -66,7 +66,7 @@ func bringsOnly(request wire.Message, size int) bool {
 // A small box may go on to seven eighths of the allowance. Edits may overdraw it by a day, which takes thousands of vaults.
 func (a *allowances) reserve(now time.Duration, addr server.Source, all, edits float64, onlyEdits bool) int {
 	a.mu.Lock()
-	_, spent := a.settle(now, addr)
+	spent := a.spent(now, addr)
 	a.mu.Unlock()
 	room := min(a.bytes*7/8-spent.bytes, a.bytes/modestShare-all)
 	if onlyEdits {

@@ -2,6 +2,7 @@ package mailbox
 
 import (
 	"hash/maphash"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -63,9 +64,11 @@ func (e *entry) worth(now int64) int {
 type allowances struct {
 	boxes, bytes float64 // a day's worth, which may be spent at once
 	seed         maphash.Seed
+	isGateway    func(netip.Addr) bool // or nil
 
 	mu       sync.Mutex
 	accounts map[uint16]account
+	gateways account // of all together, scaled down to one address's
 }
 
 // account is what has been spent and not yet earned back.
@@ -77,15 +80,18 @@ type account struct {
 // settle returns addr's account as of now. The caller holds mu.
 func (a *allowances) settle(now time.Duration, addr server.Source) (uint16, account) {
 	id := uint16(maphash.Comparable(a.seed, addr.Site()))
-	c := a.accounts[id]
+	return id, a.settled(now, a.accounts[id])
+}
+
+func (a *allowances) settled(now time.Duration, c account) account {
 	days := (now - c.at).Hours() / 24
-	return id, account{max(0, c.boxes-days*a.boxes), max(0, c.bytes-days*a.bytes), now}
+	return account{max(0, c.boxes-days*a.boxes), max(0, c.bytes-days*a.bytes), now}
 }
 
 // limit narrows room to what addr may still add. Parts leave a quarter for heads.
 func (a *allowances) limit(now time.Duration, addr server.Source, room Room) Room {
 	a.mu.Lock()
-	_, c := a.settle(now, addr)
+	c := a.spent(now, addr)
 	a.mu.Unlock()
 	head, parts := clampRoom(int64(a.bytes-c.bytes)), clampRoom(int64(a.bytes*3/4-c.bytes))
 	room.AddressBoxes = room.NewBox && c.boxes+1 > a.boxes
@@ -99,9 +105,16 @@ func (a *allowances) charge(now time.Duration, addr server.Source, r *Result) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	id, c := a.settle(now, addr)
-	c.bytes = min(max(0, c.bytes+float64(r.Cost)), a.bytes*maxDebtDays)
-	if r.NewBox {
-		c.boxes++
+	if a.accounts[id] = a.charged(c, r, 1, 1); a.hasGateway(addr) {
+		a.gateways = a.charged(a.settled(now, a.gateways), r, allGatewaysBytes, allGatewaysBoxes)
 	}
-	a.accounts[id] = c
+}
+
+// charged adds a write to an account that has so many addresses' allowances.
+func (a *allowances) charged(c account, r *Result, ofBytes, ofBoxes float64) account {
+	c.bytes = min(max(0, c.bytes+float64(r.Cost)/ofBytes), a.bytes*maxDebtDays)
+	if r.NewBox {
+		c.boxes += 1 / ofBoxes
+	}
+	return c
 }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"log/slog"
 	"math"
+	"net/netip"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -36,6 +37,9 @@ const StoreDir = "boxes"
 
 // Config describes a mailbox. Only Dir and Key are required.
 type Config struct {
+	// IsGateway, if set, reports whether a listed gateway is at an address.
+	IsGateway func(netip.Addr) bool
+
 	Dir string // it must exist; the store goes in its subdirectory StoreDir
 	Key ed25519.PrivateKey
 
@@ -147,10 +151,11 @@ func newService(c Config) *Service {
 		open:    storeLock{semaphore.NewWeighted(allUsers)},
 		started: time.Now(),
 		sources: allowances{
-			boxes:    float64(cmp.Or(c.BoxesPerSource, DefaultBoxesPerSource)),
-			bytes:    float64(cmp.Or(c.BytesPerSource, c.MaxDisk/sourcesPerDisk)),
-			seed:     maphash.MakeSeed(),
-			accounts: map[uint16]account{},
+			isGateway: c.IsGateway,
+			boxes:     float64(cmp.Or(c.BoxesPerSource, DefaultBoxesPerSource)),
+			bytes:     float64(cmp.Or(c.BytesPerSource, c.MaxDisk/sourcesPerDisk)),
+			seed:      maphash.MakeSeed(),
+			accounts:  map[uint16]account{},
 		},
 		closing:    make(chan struct{}),
 		log:        cmp.Or(c.Logger, slog.New(slog.DiscardHandler)),

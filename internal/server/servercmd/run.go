@@ -151,6 +151,7 @@ func Run(ctx context.Context, o Options) (err error) {
 	health := func() error { return nil }
 	if o.Role == wire.Mailbox {
 		c := o.Mailbox
+		c.IsGateway = config.IsGateway
 		c.Emptied = func() {
 			if srv := serving.Load(); srv != nil {
 				srv.Recall()

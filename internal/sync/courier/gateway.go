@@ -141,8 +141,7 @@ func (c *Courier) findCarrier(l *line) bool {
 		l.shunned = 0
 	}
 	ready, coming := c.carriers(l.shunned), false
-	// That a server is silent through one gateway says nothing against that gateway, while others answer through it.
-	if len(ready) == 0 && (l.shunned == 0 || l.flight.test || !l.dead && c.forwardedAt < l.since) {
+	if len(ready) == 0 && (l.shunned == 0 || l.flight.test || !l.dead && c.blamesGateways(l)) {
 		coming = c.callGateway(l)
 	}
 	if len(ready) == 0 && (!coming || !l.flight.test) {
@@ -168,6 +167,20 @@ func (c *Courier) findCarrier(l *line) bool {
 		l.since = 0 // The wait for the gateway was not the server's.
 	}
 	return true
+}
+
+// blamesGateways reports whether they are more likely at fault for a line's silence than its server. If one that has
+// answered through them might again, it is asked first: a crowd must not dial more relays for each dead mailbox.
+func (c *Courier) blamesGateways(l *line) bool {
+	if c.forwardedAt >= l.since {
+		return false
+	}
+	i := slices.IndexFunc(c.lines, func(o *line) bool { return o != l && o.indirect && o.lease != nil && o.timeouts == 0 })
+	if i >= 0 && c.lines[i].askedAt == 0 {
+		c.lines[i].askBy(c.now)
+		c.wakeAt = c.now
+	}
+	return i < 0
 }
 
 func (c *Courier) awaitCarrier(l *line, coming bool) {

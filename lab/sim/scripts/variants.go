@@ -40,6 +40,9 @@ func WithDatagrams(script string, rough bool) string {
 	return "setup datagrams\n" + script
 }
 
+// WithGateways is WithDatagrams on rough networks, where half of the devices have no UDP, and relays are gateways.
+func WithGateways(script string) string { return "setup rough gateways\n" + script }
+
 // WithTurns has a script end with turns, in place of the first of its closing settles.
 func WithTurns(script, turns string) string {
 	lines := strings.Split(strings.TrimSpace(script), "\n")
