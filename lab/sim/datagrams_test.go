@@ -8,6 +8,23 @@ import (
 	"keystead.example/keystead/lab/sim/scripts"
 )
 
+func TestDevicesBehindGatewaysKeepThePromisesAndReplay(t *testing.T) {
+	testrun.Long(t)
+	t.Parallel()
+	forwarded := 0
+	for seed := uint64(1); seed <= 3; seed++ {
+		for i, script := range []string{scripts.Phones(seed), scripts.Random(seed)} {
+			r := check(t.Context(), scripts.WithGateways(script), seed, nil, i == 0)
+			if forwarded += r.Stats["datagrams forwarded"]; r.Failure != nil {
+				t.Errorf("seed %d: %v in:\n%s", seed, r.Failure, script)
+			}
+		}
+	}
+	if forwarded == 0 {
+		t.Error("no datagram went through a gateway")
+	}
+}
+
 func TestRoughNetworksKeepThePromisesAndReplay(t *testing.T) {
 	testrun.Long(t)
 	for seed := uint64(1); seed <= 6; seed++ {

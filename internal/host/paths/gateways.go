@@ -15,11 +15,16 @@ func hasGateway(wants []courier.Want) bool {
 	return slices.ContainsFunc(wants, func(w courier.Want) bool { return w.Use == courier.Gateway })
 }
 
-// narrow says how each path can be reached from here. A ticket is of use only where datagrams pass, or a gateway takes them on.
+// narrow says how each path can be reached from here. A ticket is of use only where datagrams pass, or a gateway takes them on. It needs m.mu.
 func (m *Manager) narrow(wants []courier.Want) {
 	forwards := m.config.Tickets != nil && hasGateway(wants)
+	m.tunnelsBy = nil
 	for i := range wants {
 		w := &wants[i]
+		// Only a pairing asks for Plain. Its code does not say which relays are gateways.
+		if s := w.Path.Server; w.Use >= courier.Plain && w.Path.Role == wire.Relay && s.HasWebSocket() && !slices.Contains(m.tunnelsBy, s) && len(m.tunnelsBy) < maxTunnels {
+			m.tunnelsBy = append(m.tunnelsBy, s)
+		}
 		plain, _ := w.Path.Server.Addrs()
 		if w.NoUDP = !m.takesDatagrams(w.Path.Server); w.NoUDP && w.Use != courier.Gateway && (!forwards || plain == nil) {
 			w.Use = courier.Plain
@@ -33,14 +38,7 @@ func (m *Manager) wayTo(path wire.Path) wire.Server {
 	if m.config.CanDial(path.Server) {
 		return path.Server
 	}
-	var relays []wire.Server
-	for _, use := range []courier.Use{courier.Gateway, courier.Plain} {
-		for _, w := range m.wants {
-			if s := w.Path.Server; w.Use == use && w.Path.Role == wire.Relay && s.HasWebSocket() && !slices.Contains(relays, s) && len(relays) < maxTunnels {
-				relays = append(relays, s)
-			}
-		}
-	}
+	relays := m.tunnelsBy
 	if l := m.lines[path]; l != nil && relays != nil {
 		first := l.tunnels % len(relays)
 		relays, l.tunnels = slices.Concat(relays[first:], relays[:first]), l.tunnels+1

@@ -40,6 +40,7 @@ func bothCommand() *cobra.Command {
 	f.StringVar(&onePort, "listen", "", "one `address` for both, such as :443, in place of the next two")
 	f.StringVar(&relayListen, "relay-listen", defaultListen[wire.Relay], "the relay's `address` for devices")
 	f.StringVar(&o.Listen, "mailbox-listen", defaultListen[wire.Mailbox], "the mailbox's `address` for devices")
+	o.addGatewayFlags(f)
 	flags.addShared(f)
 	cmd.MarkFlagsMutuallyExclusive("listen", "relay-listen")
 	cmd.MarkFlagsMutuallyExclusive("listen", "mailbox-listen")

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/spf13/pflag"
 
 	"keystead.example/keystead/internal/host/transport"
 	"keystead.example/keystead/internal/host/udpport"
@@ -18,6 +19,16 @@ import (
 )
 
 func (o *Options) isGateway() bool { return o.Role == wire.Relay && o.Follow != "" && !o.NoGateway }
+
+func (o *Options) addGatewayFlags(f *pflag.FlagSet) {
+	// Both are off by default: Options says why, and when to set them.
+	f.BoolVar(&o.NoGateway, "no-gateway", false, "with --follow, forward nothing to the list's other servers")
+	f.Func("gateway-allow", "also forward to listed servers in this private `CIDR`; repeat it for more", func(text string) error {
+		p, err := parseRange(text)
+		o.GatewayAllow = append(o.GatewayAllow, p)
+		return err
+	})
+}
 
 // serveGateway has a relay forward to the servers of its list, until ctx ends.
 func (o *Options) serveGateway(ctx context.Context, srv *server.Server, list *listcopy.Copy, metrics prometheus.Registerer) error {

@@ -39,13 +39,7 @@ func ServeCommand(role wire.Role, adjust func(*Options) error) *cobra.Command {
 		return nil
 	})
 	if role == wire.Relay {
-		// Both are off by default: Options says why, and when to set them.
-		f.BoolVar(&o.NoGateway, "no-gateway", false, "with --follow, forward nothing to the list's other servers")
-		f.Func("gateway-allow", "also forward to listed servers in this private `CIDR`; repeat it for more", func(text string) error {
-			p, err := parseRange(text)
-			o.GatewayAllow = append(o.GatewayAllow, p)
-			return err
-		})
+		o.addGatewayFlags(f)
 	}
 	flags.addShared(f)
 
