@@ -3,9 +3,11 @@ package light
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"maps"
 	"net"
+	"net/netip"
 	"sync"
 	"testing"
 	"time"
@@ -48,10 +50,17 @@ func servePool(t *testing.T, f *Fleet, wrap func(server.Handler, ed25519.Private
 	var running sync.WaitGroup
 	dir := t.TempDir()
 	t.Cleanup(func() { stop(); running.Wait(); time.Sleep(time.Minute) })
+	keyOf := func(i int) ed25519.PrivateKey {
+		seed := f.Secret("key", i)
+		return ed25519.NewKeyFromSeed(seed[:])
+	}
+	for i := range f.Servers {
+		f.List = append(f.List, wire.Server{Addr: fmt.Sprint("127.0.0.1:", 1000+i), Key: wire.Key(keyOf(i)[ed25519.SeedSize:])})
+	}
 	for i, s := range f.Servers {
-		seed, ready := f.Secret("key", i), make(chan wire.Server, 1)
+		ready := make(chan wire.Server, 1)
 		o := servercmd.Options{
-			Role: wire.Relay, Dir: fmt.Sprint(dir, "/", i), Listen: fmt.Sprint("127.0.0.1:", 1000+i), Key: ed25519.NewKeyFromSeed(seed[:]),
+			Role: wire.Relay, Dir: fmt.Sprint(dir, "/", i), Listen: f.List[i].Addr, Key: keyOf(i), Dial: p.Dial,
 			Drain: time.Millisecond, Ready: func(s wire.Server) { ready <- s },
 			OpenPorts: func(addr string, tcpOnly bool) (net.Listener, udpport.Port, error) {
 				ln, port, err := p.ServerPorts(addr, tcpOnly)
@@ -67,7 +76,7 @@ func servePool(t *testing.T, f *Fleet, wrap func(server.Handler, ed25519.Private
 				return countedHandler{h, counter{p, s.Role}}
 			}
 		}
-		if err := f.Seed(ctx, i, o.Dir, o.Key); err != nil {
+		if err := errors.Join(f.Seed(ctx, i, o.Dir, o.Key), f.Follow(&o, netip.MustParsePrefix("127.0.0.1/32"))); err != nil {
 			t.Fatal(err)
 		}
 		running.Go(func() {
@@ -76,7 +85,7 @@ func servePool(t *testing.T, f *Fleet, wrap func(server.Handler, ed25519.Private
 				t.Error(err)
 			}
 		})
-		f.List = append(f.List, <-ready)
+		<-ready
 	}
 	return p
 }

@@ -5,15 +5,11 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"net/http"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"time"
 
-	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/server/listcopy"
 	"keystead.example/keystead/internal/server/servercmd"
 	"keystead.example/keystead/lab/child"
 	"keystead.example/keystead/lab/light"
@@ -40,27 +36,10 @@ func (o *options) place(f *light.Fleet, mailbox netip.AddrPort) (addrs []netip.A
 	return addrs
 }
 
-// noPublisher leaves a server with the edition in its folder.
-type noPublisher struct{}
-
-func (noPublisher) RoundTrip(*http.Request) (*http.Response, error) {
-	return nil, errors.ErrUnsupported
-}
-
 // follow puts a server on a list whose relays are gateways, if the run has those.
 func (o *options) follow(f *light.Fleet, mailbox netip.AddrPort, server *servercmd.Options) error {
-	if o.WithoutUDP != light.ByGateway {
-		return nil
-	}
 	o.place(f, mailbox)
-	list := serverlist.List{Relays: f.List[:f.Relays], Mailboxes: f.List[realMailbox(f):][:1]}
-	for _, s := range list.Relays {
-		list.SetTraits(wire.Relay, s.Key, serverlist.Traits{Can: []string{serverlist.Gateway}})
-	}
-	list.Sign(keyOf(f), time.Now())
-	server.Follow, server.Web = fmt.Sprintf("https://publisher.invalid/#%x", list.Publisher), noPublisher{}
-	server.GatewayAllow = []netip.Prefix{netip.PrefixFrom(o.host(), 16).Masked()}
-	return os.WriteFile(filepath.Join(server.Dir, listcopy.File), list.Marshal(), 0o600)
+	return f.Follow(server, netip.PrefixFrom(o.host(), 16).Masked())
 }
 
 func (o *options) relayDir(i int) string { return filepath.Join(o.runDir(), fmt.Sprint("relay", i)) }
