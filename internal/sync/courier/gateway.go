@@ -35,6 +35,7 @@ func Gateways(relays []wire.Path) []Want {
 // detour is what a line knows of its way through gateways.
 type detour struct {
 	indirect bool  // its datagrams go through one
+	early    bool  // it has begun before any gateway was connected, and is not open yet
 	flow     uint8 // by which they know it
 	via      *line // whose connection they last went by, while that lasts
 	shunned  uint8 // a bit for the rank of each that has left it unanswered
@@ -133,6 +134,16 @@ func (l *line) goesBy(carrier *line) bool {
 
 func (c *Courier) load(carrier *line) int {
 	return c.countLines(func(l *line) bool { return l.goesBy(carrier) && l.Path.Role == wire.Mailbox })
+}
+
+// openIfCarried opens a line once its first request can leave. The scheduler paces all its waits by how long that takes, so it must not include a relay's dial.
+func (c *Courier) openIfCarried(l *line) {
+	if l.early && (!l.indirect || len(c.carriers(0)) > 0) {
+		if l.flight, l.tryAt = nil, c.now+gather; !l.overdue {
+			l.since = 0
+		}
+		c.open(l, l.pass.Trip)
+	}
 }
 
 // findCarrier gives a line the connection for its next try, and reports whether there is one. A line stays where it is, since a move costs a read.

@@ -63,7 +63,9 @@ func (c *Courier) begin(l *line) {
 		// If no server has answered as fast as this one used to, the device's own link has changed.
 		l.tryAt, l.pass.Trip = c.now+gather, max(l.pass.Trip, min(c.quickest, longestTrip/3))
 		l.record = record{answers: l.answers || l.pass.answeredLast(), fullAt: c.now}
-		c.open(l, l.pass.Trip)
+		if l.early = l.indirect && len(c.carriers(0)) == 0; !l.early {
+			c.open(l, l.pass.Trip)
+		}
 	} else if usable && c.worthTesting(l) {
 		c.test(l)
 	}
@@ -86,7 +88,7 @@ func (c *Courier) leave(l *line) {
 }
 
 func (c *Courier) open(l *line, trip time.Duration) {
-	l.open, l.versioned = true, false
+	l.open, l.versioned, l.early = true, false, false
 	c.do(l, Action{Verb: Opening, Trip: trip, Leased: l.conn < opening})
 }
 
@@ -104,7 +106,7 @@ func (c *Courier) down(l *line) {
 		l.flight, l.tryAt = nil, c.now+c.upTo(doubled(firstBackoff, l.failures, longestBackoff))
 		increment(&l.failures)
 	}
-	l.open, l.up, l.request, l.queue, l.lease, l.summoned = false, false, nil, nil, nil, false
+	l.open, l.up, l.request, l.queue, l.lease, l.summoned, l.early = false, false, nil, nil, nil, false, false
 	c.do(l, Action{Verb: Down})
 }
 
@@ -179,6 +181,7 @@ func (c *Courier) tend(l *line) {
 	if l.byConn || l.conn >= opening {
 		c.testIfIdle(l)
 	} else {
+		c.openIfCarried(l)
 		c.probeDirect(l)
 		c.reportGap(l)
 		c.tendLease(l)
