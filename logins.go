@@ -2,12 +2,14 @@ package keystead
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"keystead.example/keystead/internal/device/driver"
 	"keystead.example/keystead/internal/device/errs"
 	"keystead.example/keystead/internal/lists"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/reports/status"
 	"keystead.example/keystead/internal/vault/site"
 )
 
@@ -61,13 +63,21 @@ func (v *Vault) logins(address string, httpAuth bool) ([]Record, error) {
 	narrow := func(bases []records.Base, batches []records.Batch) *records.State {
 		return records.LoadSite(bases, batches, page)
 	}
-	if v.driver.Glance(narrow, func(s *records.State) { found = v.loginsIn(s, page) }) {
+	plain := false
+	if v.driver.Glance(narrow, func(s *records.State) { found = v.loginsIn(s, page); plain = v.arePlain(found) }) && plain {
 		return found, nil
 	}
 	if err := v.driver.Survey(func(s *records.State) []driver.Stepper { return []driver.Stepper{driver.StepFunc(s.IndexSites)} }, nil); err != nil {
 		return nil, err
 	}
 	return driver.Query(v.driver, func(s *records.State) ([]Record, error) { return v.loginsIn(s, page), nil })
+}
+
+// arePlain reports whether some logins are all there is to say. The vault's count of held values and rivals, and the
+// author of a conflict's side, depend on other records, so only a merge of all gets them right. It needs the lock.
+func (v *Vault) arePlain(logins []Record) bool {
+	return !slices.ContainsFunc(v.driver.Core().Lacks(), func(l status.Lack) bool { return l.Reason.IsOfSomeRecords() }) &&
+		!slices.ContainsFunc(logins, func(r Record) bool { return len(r.Sides)+len(r.Held)+len(r.Rivals) > 0 })
 }
 
 // loginsIn must be called under the lock.

@@ -36,6 +36,6 @@ It now also picks by host, and then once more by the paths of what it found, sin
 
 A `Reader` used to merge as it unlocked, because the app may erase the checkpoint under it. It now reads and checks the same bytes then, and keeps them sealed. So it decrypts twice, which is about a fifth of its time. The floor, one decryption and one scan, is near 20 ms here.
 
-A second lookup in the same process merges everything, as before. So does a site with over 64 records.
+A second lookup in the same process merges everything, as before. So does a site with over 64 records, and [one with a conflict or a doubt](bugs/the-first-lookup-leaves-out-a-warning.md).
 
 **A wrong guess.** My first version gained nothing, twice: a `Reader` has no worker to leave work to, and is always "hurried", and each of those kept it from glancing. Only the profile showed that.

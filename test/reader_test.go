@@ -3,6 +3,7 @@ package keystead_test
 import (
 	"bytes"
 	"os"
+	"reflect"
 	"strconv"
 	"strings"
 	"sync"
@@ -125,5 +126,66 @@ func testAReaderNoticesASwappedFolder(t *testing.T) {
 	old.options.StateDir = d.options.StateDir
 	if all := w.reader(old, key).Findings(); len(all) != 1 || all[0].Remedy != keystead.RemedySync {
 		t.Fatalf("the findings are %+v", all)
+	}
+}
+
+// The first lookup in a large vault merges only some records. What the app then says of them must not depend on that.
+func TestTheFirstLookupSaysAllThatTheSecondDoes(t *testing.T) {
+	for name, cross := range map[string]func(w *world, laptop, phone, thief *device){
+		"a rival": func(w *world, laptop, phone, _ *device) {
+			w.set(phone, "card", "1234")
+			_, err := phone.Move("card", "money")
+			w.ok(err)
+			_, err = laptop.Move("bank", "money")
+			w.ok(err)
+		},
+		"an accepted side": func(w *world, laptop, phone, thief *device) {
+			w.set(thief, "bank", "late")
+			w.set(phone, "bank", "mine")
+			w.ok(laptop.RemoveDevice("d2"))
+			w.ok(phone.ReadBundle(bytes.NewReader(w.bundleFrom(thief))))
+			w.ok(laptop.ReadBundle(bytes.NewReader(w.bundleFrom(phone))))
+			held, err := laptop.Held()
+			w.ok(err)
+			_, err = laptop.Accept(held[0].ID)
+			w.ok(err)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			virtual(t, func(t *testing.T) {
+				w := newWorld(t, 1, 0)
+				all := w.fleet(3)
+				laptop, phone := all[0], all[1]
+				_, err := laptop.Add("bank", map[string]string{"url": "https://bank.test", "password": "old"})
+				w.ok(err)
+				w.converge(all...)
+				for _, d := range all {
+					d.Disconnect()
+				}
+				key, err := phone.NewUnlockKey()
+				w.ok(err)
+				cross(w, laptop, phone, all[2])
+				phone.Lock()
+				w.ok(phone.ReadBundle(bytes.NewReader(w.bundleFrom(laptop))))
+
+				r := w.reader(phone, key)
+				defer r.Close()
+				look := func() (logins []keystead.Record, doubts keystead.Doubts) {
+					logins, err := r.Logins("https://bank.test")
+					w.ok(err)
+					doubts, err = r.Doubts()
+					w.ok(err)
+					return logins, doubts
+				}
+				first, firstDoubts := look()
+				second, secondDoubts := look()
+				if len(second) != 1 || len(second[0].Sides)+len(secondDoubts) == 0 {
+					t.Fatalf("nothing has crossed: %+v", second)
+				}
+				if !reflect.DeepEqual(first, second) || !reflect.DeepEqual(firstDoubts, secondDoubts) {
+					t.Errorf("the first lookup gives\n%+v\n%+v\nand the second\n%+v\n%+v", first, firstDoubts, second, secondDoubts)
+				}
+			})
+		})
 	}
 }
