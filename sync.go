@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"keystead.example/keystead/internal/device/bundle"
 	"keystead.example/keystead/internal/device/push"
@@ -54,6 +55,9 @@ type SyncReport struct {
 type Deposit struct {
 	Mailboxes int `json:"mailboxes"`
 	Needed    int `json:"needed"`
+	// Until is when the first of those edits, or of the earlier ones that they build on, expires in a mailbox.
+	// A device that comes later gets them once one that has them has synced again. It is zero if no mailbox has them.
+	Until time.Time `json:"until,omitzero"`
 }
 
 // LastSync reports on the latest round of Sync, ReceivePush or Doctor since the vault was opened. Before the first it is empty.
@@ -66,7 +70,10 @@ func (v *Vault) LastSync() SyncReport {
 			report.Unheard = append(report.Unheard, peer.Name)
 		}
 		if last.Left != nil {
-			report.Left = &Deposit{last.Left.Got, last.Left.Needed}
+			report.Left = &Deposit{Mailboxes: last.Left.Got, Needed: last.Left.Needed}
+			if last.LeftUntil != 0 {
+				report.Left.Until = time.UnixMilli(last.LeftUntil).UTC()
+			}
 		}
 		return nil
 	})

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/members/membership"
@@ -103,6 +104,16 @@ var facts = map[string]func(*device, *line) string{
 	"left": func(d *device, _ *line) string {
 		left := d.inquiry.Verdict().Left
 		return yes(left != nil && left.Enough())
+	},
+	"left-days": func(d *device, _ *line) string {
+		return fmt.Sprint((d.inquiry.Verdict().LeftUntil - d.Core.Replica.Now()) / (24 * time.Hour).Milliseconds())
+	},
+	"keepers": func(d *device, _ *line) string {
+		var names []string
+		for _, id := range d.Core.Scheduler.Keepers() {
+			names = append(names, baseName(d.Core.Replica.Roster().Get(id).Name))
+		}
+		return model.List(names)
 	},
 	"fooled":    func(d *device, _ *line) string { return yes(d.Fooled) },
 	"done":      func(d *device, _ *line) string { return yes(d.Core.Scheduler.Idle()) },

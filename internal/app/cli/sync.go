@@ -102,7 +102,7 @@ func (a *app) reportSync(verdict error) error {
 	} else {
 		a.printDevices(status)
 		if left != nil && left.Mailboxes >= left.Needed {
-			a.line("edits left for the others in %d mailbox%s", left.Mailboxes, prose.When(left.Mailboxes > 1, "es"))
+			a.line("edits left for the others in %d mailbox%s, until %s", left.Mailboxes, prose.When(left.Mailboxes > 1, "es"), prose.Stamp(left.Until))
 		}
 		a.printWaiting(status)
 	}

@@ -101,8 +101,17 @@ func (b *Mailbox) Holds(p *Part) bool { return b.Held(p) == int(p.Size) }
 func (b *Mailbox) NoteWhole(w Write) {
 	uncovered := func(p *replica.Peer) bool { return !b.Covers(p) }
 	lacksOwn := slices.ContainsFunc(w.Plan.Own, func(p *Part) bool { return !b.Holds(p) && slices.ContainsFunc(p.For, uncovered) })
-	if b.memory().WholePos = 0; !lacksOwn && !slices.ContainsFunc(w.Due, func(p *Part) bool { return !p.Attachment && !b.Holds(p) }) {
-		b.memory().WholePos = b.x.replica.Position()
+	memory := b.memory()
+	unconfirmed := w.Plan.HasKeeper() && !b.isCurrent(memory.Keeper) && !b.isCovered()
+	if memory.WholePos = 0; lacksOwn || unconfirmed || len(b.lacked(pagesOf(w.Due))) > 0 {
+		return
+	}
+	memory.WholePos, memory.WholeUntil = b.x.replica.Position(), b.lastsUntil(Write{Plan: w.Plan})
+	if memory.Keeper != nil && !w.Plan.HasKeeper() && len(w.Due) > 0 {
+		memory.Keeper.Since = b.x.replica.Now()
+	}
+	if b.isCovered() && len(b.lacked(pagesOf(w.Plan.Parts))) > 0 {
+		memory.WholeUntil = min(memory.WholeUntil, memory.CoveredUntil)
 	}
 }
 
@@ -228,8 +237,6 @@ func (b *Mailbox) CheckIn(w Write) *wire.CheckIn {
 	x := b.x
 	b.noteAged(w)
 	w.Inline = slices.Concat(w.Inline, b.takeAged(w))
-	absent := func(p *Part) bool { return !p.Attachment && !b.Holds(p) && !slices.Contains(w.Inline, p) }
-	complete := !w.Plan.Cut && !slices.ContainsFunc(w.Plan.Parts, absent)
 	if last := x.replica.Statements.Last(); last != nil && last.Counter <= max(b.spent(), b.Written()) {
 		x.replica.Statements.Outdate()
 	}
@@ -238,7 +245,8 @@ func (b *Mailbox) CheckIn(w Write) *wire.CheckIn {
 	}
 	s := x.replica.Statement()
 	letter := x.replica.Enclose(x.Letter(format.Tell), x.replica.Offers.HeadActs(w.Acts, false), nil)
-	letter.Gossip, letter.Complete = w.Gossip, complete
+	letter.Gossip = w.Gossip
+	b.declare(w, letter)
 	// If a peer's acts are more than its slot holds, it must be told which to leave out next time.
 	cut := func(p *replica.Peer) bool { return x.otherActs(p) && b.offers[p.ID] != nil && !b.offers[p.ID].Complete }
 	if slices.ContainsFunc(x.replica.Peers.All(), cut) {
@@ -323,7 +331,9 @@ func (b *Mailbox) Upload(p *Part, offset, end int) *wire.Upload {
 // TakeUploaded notes how much of a part the mailbox has.
 func (b *Mailbox) TakeUploaded(u *wire.Uploaded) {
 	if b.listed[u.Part] {
-		b.held[u.Part] = int(u.Size)
+		if b.held[u.Part] = int(u.Size); u.Limit == 0 {
+			b.memory().DatePart(u.Part, b.x.replica.Now())
+		}
 	}
 }
 

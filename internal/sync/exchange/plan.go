@@ -31,6 +31,8 @@ type Plan struct {
 	Cut bool
 	// Own lists the pages that have revisions of this device's, also those that did not fit.
 	Own []*Part
+	// kept lists the pages that are left to the mailbox's keeper.
+	kept []*Part
 }
 
 // Plan works out a deposit within a quota. It has all that each peer's own statement lacks, whatever authors have said

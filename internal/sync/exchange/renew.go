@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"keystead.example/keystead/internal/lists"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/replica"
 )
@@ -26,26 +27,60 @@ func (b *Mailbox) olderThan(age time.Duration, wall int64) bool {
 // wordIsOld reports whether word of removals is to be sent again. It is small, and must last whether or not there are edits.
 func (b *Mailbox) wordIsOld() bool { return b.olderThan(renewAfter, b.memory().WordAt) }
 
-// noteAged lists the pages that would expire long before those which a write adds.
-// Nothing can pass a check-in, so it takes them only if they are few. Others go by NextAged.
-func (b *Mailbox) noteAged(w Write) {
-	var held []wire.PartID
-	var pages []*Part
-	size := 0
-	for _, p := range w.Plan.Parts {
-		if !p.Attachment && b.Holds(p) {
-			held, pages, size = append(held, b.partID(p)), append(pages, p), size+int(p.Size)
-		}
+// expiry returns when a part that was uploaded at some time is gone. The mailbox stamped it a little before its answer came.
+func expiry(uploaded int64) int64 { return uploaded + (wire.Retention - time.Minute).Milliseconds() }
+
+// timeTo is negative for a time of day that has passed.
+func (x *Exchange) timeTo(wall int64) time.Duration {
+	return time.UnixMilli(wall).Sub(time.UnixMilli(x.replica.Now()))
+}
+
+// dateOf returns a time no later than the upload of a part that the mailbox has. One in the future says nothing.
+func (b *Mailbox) dateOf(p *Part) int64 {
+	if at := b.memory().Dates[b.partID(p)]; at <= b.x.replica.Now() {
+		return at
+	}
+	return 0
+}
+
+// dateBrought follows the answer to a check-in.
+func (b *Mailbox) dateBrought(sentAt int64) {
+	for _, id := range b.brought {
+		b.memory().DatePart(id, sentAt)
+	}
+}
+
+// dueAgain returns the pages that would expire long before those which a write adds. A backlog that this device keeps goes
+// again as a whole before its first page expires, or halfway if that can be done unasked and its reader may soon be back.
+func (b *Mailbox) dueAgain(w Write) []*Part {
+	r, memory := b.x.replica, b.memory()
+	held := slices.DeleteFunc(pagesOf(w.Plan.Parts), func(p *Part) bool { return !b.Holds(p) })
+	old := slices.DeleteFunc(slices.Clone(held), func(p *Part) bool { return !b.olderThan(renewAfter, b.dateOf(p)) })
+	adds := slices.ContainsFunc(pagesOf(w.Due), func(p *Part) bool { return !b.Lists(p) })
+	within := func(left time.Duration) bool {
+		return memory.KeptUntil != 0 && len(w.Due) > 0 && b.x.timeTo(memory.KeptUntil) < left
 	}
 	switch {
-	case !slices.ContainsFunc(w.Due, func(p *Part) bool { return !p.Attachment && !b.Lists(p) }):
-	case held == nil:
-		b.memory().PagesAt = b.x.replica.Now()
-	case !b.olderThan(renewAfter, b.memory().PagesAt):
-	case size <= InlineLimit:
-		b.aged = held
+	case len(old) == 0:
+	case adds && sizeOfParts(held) <= InlineLimit:
+		return held
+	case !b.olderThan(renewAfter, memory.GaveUpAt):
+	case within(renewAfter):
+		return old
+	case adds || r.Statements.AlwaysOn() && within(wire.Retention/2+renewAfter):
+		return slices.DeleteFunc(old, b.isForDrawer)
+	}
+	return nil
+}
+
+// noteAged lists those. Nothing can pass a check-in, so it takes them only if they are few. Others go by NextAged.
+func (b *Mailbox) noteAged(w Write) {
+	switch again := b.dueAgain(w); {
+	case len(again) == 0:
+	case sizeOfParts(again) <= InlineLimit:
+		b.aged = lists.Map(again, b.partID)
 	default:
-		b.agedBulk, b.memory().PagesAt = slices.DeleteFunc(pages, b.isForDrawer), b.x.replica.Now()
+		b.agedBulk = slices.DeleteFunc(again, func(p *Part) bool { return b.resent != nil && *b.resent == b.partID(p) })
 		slices.SortStableFunc(b.agedBulk, func(p, o *Part) int { return cmp.Compare(p.Size, o.Size) })
 	}
 }
@@ -60,7 +95,7 @@ func (b *Mailbox) takeAged(w Write) (again []*Part) {
 			again = append(again, p)
 		}
 	}
-	b.aged, b.memory().PagesAt = nil, b.x.replica.Now()
+	b.aged = nil
 	return again
 }
 
@@ -72,7 +107,11 @@ type bulkRenewal struct {
 
 // isForDrawer reports whether all who lack a part have been silent for so long that it is not worth megabytes a day.
 func (b *Mailbox) isForDrawer(p *Part) bool {
-	return !slices.ContainsFunc(p.For, func(peer *replica.Peer) bool { return b.x.replica.Contact.Silence(peer) < 2*wire.Retention })
+	return !slices.ContainsFunc(p.For, func(peer *replica.Peer) bool { return !b.x.isInDrawer(peer) })
+}
+
+func (x *Exchange) isInDrawer(p *replica.Peer) bool {
+	return x.replica.Contact.Silence(p) >= 2*wire.Retention
 }
 
 // NextAged returns the page of a large backlog that is to be sent again next, or nil.
@@ -105,5 +144,5 @@ func (b *Mailbox) TakeResent(u *wire.Uploaded) bool {
 	return true
 }
 
-// ForgetAged gives up the rest.
-func (b *Mailbox) ForgetAged() { b.agedBulk = nil }
+// ForgetAged gives up the rest for now.
+func (b *Mailbox) ForgetAged() { b.agedBulk, b.memory().GaveUpAt = nil, b.x.replica.Now() }

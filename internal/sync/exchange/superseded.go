@@ -31,10 +31,12 @@ type ownHead struct {
 // MustSeeHead reports whether a write would drop parts that this connection knows nothing of, and not bring all that may
 // supersede them. The next read then asks for this device's own head.
 func (b *Mailbox) MustSeeHead(w Write) bool {
-	if b.sawHead || b.x.replica.Self().Paired() && len(b.absent(w)) == 0 {
+	bringsAll := b.x.replica.Self().Paired() && len(b.absent(w)) == 0
+	if b.sawHead || bringsAll && !w.Plan.HasKeeper() {
 		return false
 	}
 	unknown := maps.Clone(b.held)
+	maps.DeleteFunc(unknown, func(id wire.PartID, _ int) bool { return bringsAll && !b.outlastsKeeper(id, w.Plan) })
 	for _, p := range w.Plan.Parts {
 		delete(unknown, b.partID(p))
 	}
@@ -96,8 +98,9 @@ func (b *Mailbox) superseded(w Write) (kept []*leftPart) {
 		if slices.ContainsFunc(w.Plan.Parts, func(p *Part) bool { return p.ID == o.ID }) {
 			continue
 		}
-		awaited := !b.x.replica.Self().Paired() || slices.ContainsFunc(absent, func(p *Part) bool { return p.supersedes(o) })
-		if awaited && b.stillHolds(o) {
+		supersedes := func(p *Part) bool { return p.supersedes(o) }
+		awaited := !b.x.replica.Self().Paired() || slices.ContainsFunc(absent, supersedes)
+		if (awaited || b.outlastsKeeper(partID(o.key, o.ID), w.Plan) && slices.ContainsFunc(w.Plan.kept, supersedes)) && b.stillHolds(o) {
 			kept = append(kept, o)
 		}
 	}
@@ -173,6 +176,9 @@ func (b *Mailbox) keepSuperseded(w Write, request *wire.CheckIn, letter *format.
 	left := b.spaceBeside(w.Plan, func(p *Part) bool { return b.Held(p) > 0 || slices.Contains(w.Due, p) })
 	for _, o := range b.superseded(w) {
 		if !left.take(o.Size) && b.x.replica.Self().Paired() { // Otherwise nothing new needs the room.
+			if !letter.Complete {
+				letter.Until, b.memory().KeptUntil = 0, 0
+			}
 			return
 		}
 		request.Keep = append(request.Keep, partID(o.key, o.ID))

@@ -246,6 +246,7 @@ func (dp *depositor) takeSlots(l *link.Link, a exchange.Answer) {
 	}
 	defer s.speaker.askWhose(l, slices.Clone(batch))
 	dp.readHeads(l, b, heads, &l.StrangersAfter)
+	b.NoteSought(a)
 	dp.readEarlier(l, b, heads)
 	s.strangers.answerHeads(l, b, a, heads)
 }
@@ -332,6 +333,10 @@ func (dp *depositor) takeBacklog(l *link.Link, backlog []wire.Backlog) {
 func (dp *depositor) takeRange(l *link.Link, r *wire.Range) {
 	s := dp.s
 	if dp.takeInherited(l, r) {
+		return
+	}
+	if l.Box.TakeShown(r) {
+		s.clock.Sooner(&l.Box.ReviewAt, 0)
 		return
 	}
 	if l.Box.TakeReply(r) {

@@ -3,7 +3,10 @@
 // See journal/what-sync-claims.md.
 package tally
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // mostRead lets a device do with the three mailboxes that it keeps in use.
 const mostRead = 3
@@ -27,6 +30,8 @@ type Mailbox struct {
 	Announces bool
 	// Written says that it has shown this device's slot, with its edits in it.
 	Written bool
+	// Until is when the first of those edits, or of their parents, then expires there, in Unix milliseconds.
+	Until int64
 	// Told says that it is on standby, where only word of a backlog is left, and has shown that word.
 	Told bool
 	// Expected says that it has been asked, and has neither answered nor refused.
@@ -92,6 +97,16 @@ type Count struct {
 // Enough reports whether those are enough.
 func (c Count) Enough() bool { return c.Got >= c.Needed }
 
+// Until returns how long every mailbox that has this device's edits keeps them and their parents, or 0 if none has them.
+func (p Place) Until() (until int64) {
+	for _, m := range p {
+		if m.Written {
+			until = min(cmp.Or(until, m.Until), m.Until)
+		}
+	}
+	return until
+}
+
 // Peer is what is known of another paired device.
 type Peer struct {
 	Name string
@@ -144,6 +159,8 @@ type Verdict struct {
 	Missing, Excused []Unheard
 	// Left is the place that has least of this device's edits. It is nil if no peer lacks one, or no mailbox is in use.
 	Left *Count
+	// LeftUntil is the earliest Until of the places that have them.
+	LeftUntil int64
 }
 
 // Reached reports whether the device has heard enough to say that it has the others' news.
@@ -193,6 +210,9 @@ func (v *Verdict) judgeDeposit(p Peer) {
 			continue
 		}
 		left := place.writes()
+		if until := place.Until(); until != 0 {
+			v.LeftUntil = min(cmp.Or(v.LeftUntil, until), until)
+		}
 		if v.Left == nil || left.Got-left.Needed < v.Left.Got-v.Left.Needed {
 			v.Left = &left
 		}

@@ -167,6 +167,10 @@ func (up *Uploader) TakeUploaded(l *link.Link, reply *wire.Uploaded, f Facts) {
 	l.Failing = l.Failing || b.Full
 	if b.TakeResent(reply) {
 		up.noteRenewed(l)
+		if b.NextAged() == nil { // The head still names the old date.
+			b.Unannounced = true
+			up.clock.Sooner(&b.ReviewAt, 0)
+		}
 		return
 	}
 	if up.uploadTo != l || len(up.sent.Spans) == 0 {

@@ -78,6 +78,9 @@ func (dr *Drafter) Draft() format.Statement {
 	return s
 }
 
+// AlwaysOn reports whether its statements promise a beacon.
+func (dr *Drafter) AlwaysOn() bool { return dr.beacon != 0 }
+
 // Outdate makes the next statement a new one, with a fresh counter, time and echoes.
 func (dr *Drafter) Outdate() { dr.local.Tx.Mark(txn.Statement) }
 

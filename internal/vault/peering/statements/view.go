@@ -7,6 +7,7 @@ import (
 // View is all that the layers above the replica may call of the Drafter.
 type View interface {
 	Draft() format.Statement
+	AlwaysOn() bool
 	Outdate()
 	Last() *format.SignedStatement
 	Reach() uint8

@@ -1,0 +1,49 @@
+package schedule
+
+import (
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/sync/exchange"
+	"keystead.example/keystead/internal/sync/schedule/link"
+	"keystead.example/keystead/internal/sync/schedule/peer"
+	"keystead.example/keystead/internal/sync/schedule/tuning"
+)
+
+// seeksKeeper reports whether a write waits, since another device may have left its pages already.
+func (dp *depositor) seeksKeeper(l *link.Link, write exchange.Write) bool {
+	s, b := dp.s, l.Box
+	if l.Standby || s.links.Leaving {
+		return false
+	}
+	read, requests := b.SeekKeeper(write, dp.plan(b))
+	if read {
+		b.MustSeeHead(write) // One read does for both.
+		dp.readAgain(b)
+	}
+	for _, request := range requests {
+		s.links.Send(l, request)
+	}
+	b.ShowBy = s.clock.Now + tuning.MailboxLate + s.links.Patience()
+	return read || dp.awaitsShow(b)
+}
+
+// Keepers returns, for each open mailbox that has one, the peer to whose deposit this device leaves a backlog.
+func (s *Scheduler) Keepers() (ids []format.DeviceID) {
+	for _, l := range s.links.All {
+		if b := l.Box; b != nil && b.BesideKeeper(s.x.Plan(peer.Known(s.boxes.lacking()...), b.Room())).HasKeeper() {
+			ids = append(ids, s.replica.Boxes.Box(l.Channel).Keeper.ID)
+		}
+	}
+	return ids
+}
+
+// awaitsShow reports whether a mailbox still has time to show a keeper's parts.
+func (dp *depositor) awaitsShow(b *link.Box) bool {
+	s := dp.s
+	if b.AwaitsShow() && (s.clock.Passed(b.ShowBy) || s.links.Leaving) {
+		b.FailShow()
+	}
+	if b.AwaitsShow() {
+		s.clock.Sooner(&b.ReviewAt, b.ShowBy-s.clock.Now)
+	}
+	return b.AwaitsShow()
+}
