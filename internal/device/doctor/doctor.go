@@ -30,14 +30,15 @@ func TryRound(ctx context.Context, d *driver.Driver) error {
 }
 
 // awaitLaggards gives the peers that seem to differ more time than a round does. One on a busy machine
-// would otherwise be reported by a statement that it is about to replace.
+// would otherwise be reported by a statement that it is about to replace. One that is absent is not waited for.
 func awaitLaggards(ctx context.Context, d *driver.Driver) {
 	const patience = 3 * time.Second
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	_ = d.Await(ctx, func(c *core.Core) bool { // Those that stay silent show in the status.
 		return !slices.ContainsFunc(c.Replica.Peers.All(), func(p *replica.Peer) bool {
-			return c.Replica.Offers.HasRevisionsFor(p) || c.Replica.Contact.MustFetchFrom(p)
+			differs := c.Replica.Offers.HasRevisionsFor(p) || c.Replica.Contact.MustFetchFrom(p)
+			return differs && c.Scheduler.MayAnswer(p.ID)
 		})
 	})
 }

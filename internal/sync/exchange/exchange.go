@@ -45,6 +45,7 @@ type Exchange struct {
 	vouched         holding // the last that this device gave
 	reported        holdings
 	encoded         encodedItem
+	paged           paged
 	// deposited holds the latest deposits that were sent to each box. One may arrive after its connection has ended.
 	deposited map[wire.Name][]wire.Mark
 	// read has the boxes that have shown all their slots since the last deposit.

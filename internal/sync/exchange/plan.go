@@ -39,6 +39,7 @@ type Plan struct {
 // of that peer. If that is too much, the peers share the room, so that one which stays away starves no other.
 func (x *Exchange) Plan(peers []*replica.Peer, quota int) *Plan {
 	if len(peers) == 0 || !x.replica.Self().Paired() {
+		x.paged = paged{}
 		return new(Plan)
 	}
 	// Where there is room for only one peer, it goes to the one that is likeliest to come.
@@ -47,7 +48,7 @@ func (x *Exchange) Plan(peers []*replica.Peer, quota int) *Plan {
 	silence := func(p *replica.Peer) int64 { return max(x.replica.Now()-p.Arrived, p.Arrived-x.replica.Now()) }
 	slices.SortStableFunc(peers, func(a, b *replica.Peer) int { return cmp.Compare(silence(a), silence(b)) })
 	limit := min(format.PageSize, quota/4)
-	acts, revisions, chunks := x.actParts(peers, limit, quota/2), x.revisionParts(peers, limit), chunkParts{}
+	acts, revisions, chunks := x.actParts(peers, limit, quota/2), x.pagesFor(peers, limit), chunkParts{}
 	parked, parkedChunks := x.parkedParts(peers, limit)
 	revisions = append(revisions, parked...)
 	var claims []*claim

@@ -130,7 +130,7 @@ func (b *Mailbox) TakeReply(r *wire.Range) bool {
 	return true
 }
 
-// OwnSlot returns this device's slot, and whether an answer shows it, which means that a copy may have written it.
+// OwnSlot returns this device's slot, and whether an answer shows it unasked, which means that a copy may have written it.
 func (b *Mailbox) OwnSlot(a Answer) (slot wire.SlotID, shown bool) {
-	return b.own, slices.ContainsFunc(a.Slots, b.isOwn)
+	return b.own, slices.ContainsFunc(a.Slots, func(s *wire.Slot) bool { return b.isOwn(s) && s != b.askedFor })
 }

@@ -26,6 +26,7 @@ type leftPart struct {
 type ownHead struct {
 	offered            []leftPart
 	wantsHead, sawHead bool
+	askedFor           *wire.Slot // the one that came for that reason alone
 }
 
 // MustSeeHead reports whether a write would drop parts that this connection knows nothing of, and not bring all that may

@@ -3,6 +3,7 @@ package schedule
 import (
 	"time"
 
+	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/schedule/link"
 	"keystead.example/keystead/internal/sync/schedule/peer"
@@ -41,6 +42,16 @@ func (rd *round) unlessDeserted(until time.Duration) time.Duration {
 // deserted reports whether not even a call could reach a peer.
 func (rd *round) deserted() bool {
 	return !rd.s.peers.Any(peer.IsHere) && !rd.s.links.Any(func(l *link.Link) bool { return l.Open && !rd.aloneOn(l) })
+}
+
+// MayAnswer reports whether a peer has answered, or may be there and only slow: it has lately been, or is always on.
+func (s *Scheduler) MayAnswer(id format.DeviceID) bool {
+	p := s.peers.Get(id)
+	if p == nil {
+		return false
+	}
+	lately := p.Known.Route != wire.Mailbox.String() && s.replica.Since(p.Known.Arrived) < tuning.CallSilent
+	return s.answered(p) || !s.round.deserted() && (lately || p.Known.Stated.Beacon != 0 || !s.peers.Any(s.answered))
 }
 
 // mailboxesDeserted reports whether all the mailboxes in use say so. The round will then have to read the further ones too.

@@ -38,6 +38,9 @@ func (of *Offers) TakeWants(p *peers.Peer, m *mail.Mail) (changed bool) {
 	if p.AsOf, p.Lacks = m.Stated.Counter, of.chunks.LackingIn(m.Letter); changed {
 		p.Wants, p.Hints = wants, m.Marks
 	}
+	if p.Unasking = 0; len(m.Want)+len(m.Marks)+len(m.Held)+len(p.Copies) == 0 && m.Lacks == nil && m.Stated.Holes == nil && !p.HasGap() {
+		p.Unasking = m.Stated.Counter
+	}
 	rotted := slices.ContainsFunc(of.checkpoints.All(), func(k *checkpoint.Checkpoint) bool {
 		return len(wants) > 0 && of.checkpoints.StartsFrom(p, k) && slices.ContainsFunc(k.EssentialChunks(), func(h format.Hash) bool { return slices.Contains(wants, h) })
 	})

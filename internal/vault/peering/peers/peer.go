@@ -146,6 +146,8 @@ type Kept struct {
 	Forgot bool `cbor:"815,keyasint,omitempty"`
 	// Supplied is the counter of its last letter that asked for no chunk held here.
 	Supplied uint64 `cbor:"15,keyasint,omitempty"`
+	// Unasking is the counter of its latest letter, if that asked for nothing beyond its statement. A start need not read it again.
+	Unasking uint64 `cbor:"837,keyasint,omitempty"`
 	// Asks says that it has erased nothing that this device has not used, and will not.
 	Asks bool `cbor:"16,keyasint,omitempty"`
 	// Rotted says that its last letter asked for part of a checkpoint that it uses, which no statement shows.
