@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -31,6 +32,14 @@ func (a *agent) round(ctx context.Context, _ request, _ *reply) error {
 	return err
 }
 
+// backlog gives the size of all that some peer lacks, which is what a bundle holds.
+func (a *agent) backlog(_ context.Context, _ request, r *reply) error {
+	var bundle bytes.Buffer
+	err := a.vault.WriteBundle(&bundle, false)
+	r.Size = int64(bundle.Len())
+	return err
+}
+
 func (a *agent) purge(_ context.Context, q request, _ *reply) error {
 	_, err := a.vault.Purge(q.Text)
 	return err
@@ -49,12 +58,16 @@ func measureYear(ctx context.Context, s settings, out io.Writer) error {
 		r.serve(relayCount, mailboxCount)
 		r.standard()
 		r.all("close")
-		since, before := 0, r.ipBytes()
+		since, before, weekly := 0, r.ipBytes(), int64(0)
 		for day := 1; day <= s.count+s.after && r.ok(); day++ {
 			r.stepClocks(24 * time.Hour)
 			var has passwords
 			for i := range away {
-				r.visit(i, func() { r.use(i, day) })
+				r.visit(i, func() {
+					if r.use(i, day); i == 0 && day%7 == 0 && day <= s.count && !s.noneLost {
+						weekly += r.do(i, "backlog").Size * mailboxCount
+					}
+				})
 				if i == weighed {
 					has = maps.Clone(r.want)
 				}
@@ -66,9 +79,12 @@ func measureYear(ctx context.Context, s settings, out io.Writer) error {
 				fmt.Fprintf(out, "day %d: %s", day, r.weigh(weighed, has))
 				if uplink.Isolated() {
 					fmt.Fprintf(out, ", IP bytes of all %d kB a day", (r.ipBytes()-before)/int64(day-since)/1000)
+					if weekly > 0 {
+						fmt.Fprintf(out, ", of which one upload of the backlog to each mailbox a week is %d", weekly/int64(day-since)/1000)
+					}
 				}
 				fmt.Fprintln(out)
-				since, before = day, r.ipBytes()
+				since, before, weekly = day, r.ipBytes(), 0
 			}
 		}
 	})
