@@ -29,6 +29,9 @@ type Cover struct {
 
 func (c Cover) end(s *strand) uint64 { return min(max(c.upTo, c.reach[s]), s.last) }
 
+// Prefix returns a number up to which it includes every revision.
+func (c Cover) Prefix() uint64 { return c.upTo }
+
 // Has reports whether the cover includes n, which must be by the cover's author.
 func (c Cover) Has(n *Node) bool { return n.Seq <= c.end(n.strand) }
 

@@ -74,8 +74,17 @@ func (ak *Acks) acknowledger(author format.DeviceID) func(*history.Node) bool {
 			acks = append(acks, ack{p, row, ak.local.Graph.Cover(author, frontier, history.Proved), ak.highestHole(p, row)})
 		}
 	}
+	// Beside an absent device nothing is erased, so this is asked of a long history many times in each round.
+	var plain uint64
+	if !slices.ContainsFunc(ak.checkpoints.Usable(), func(k *checkpoint.Checkpoint) bool { return len(k.Op.Lacks) > 0 }) {
+		for _, a := range acks {
+			if a.hole == 0 {
+				plain = max(plain, a.cover.Prefix())
+			}
+		}
+	}
 	return func(n *history.Node) bool {
-		return slices.ContainsFunc(acks, func(a ack) bool {
+		return n.Seq <= plain && len(n.Chunks) == 0 || slices.ContainsFunc(acks, func(a ack) bool {
 			return a.cover.Has(n) && n.Seq > a.hole && !ak.checkpoints.GivenUpOn(a.peer, n.Ref) && (len(n.Chunks) == 0 || !ak.MayLackChunks(a.peer, a.row, n))
 		})
 	}
