@@ -271,7 +271,7 @@ func (d Dialer) reach(ctx context.Context, hostPort string, addrs []netip.AddrPo
 		if d.Dial != nil {
 			conn, err = d.Dial(ctx, "tcp", hostPort)
 		} else {
-			conn, err = dialAny(ctx, addrs)
+			conn, err = DialAny(ctx, addrs)
 		}
 		if err == nil && d.answered != nil {
 			d.answered.Store(true)

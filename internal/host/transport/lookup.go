@@ -56,8 +56,8 @@ func LookUp(ctx context.Context, hostPort string) ([]netip.AddrPort, error) {
 	return addrs, err
 }
 
-// dialAny makes a TCP connection to whichever of a host's addresses answers first.
-func dialAny(ctx context.Context, addrs []netip.AddrPort) (net.Conn, error) {
+// DialAny makes a TCP connection to whichever of a host's addresses answers first.
+func DialAny(ctx context.Context, addrs []netip.AddrPort) (net.Conn, error) {
 	var dials []func(context.Context) (net.Conn, error)
 	for _, addr := range addrs {
 		dials = append(dials, func(ctx context.Context) (net.Conn, error) { return NetDialer().DialContext(ctx, "tcp", addr.String()) })

@@ -83,6 +83,7 @@ func runAsOne(ctx context.Context, o Options, ready func(list string)) (err erro
 	defer func() { err = errors.Join(err, o.month.Close()) }()
 	group, ctx := errgroup.WithContext(ctx)
 	one := o
+	one.Join.asRelayToo = true
 	one.Dir, one.Ready = filepath.Join(o.Dir, wire.Mailbox.String()), func(s wire.Server) {
 		group.Go(func() error {
 			return o.keepList(ctx, &serverlist.List{Relays: []wire.Server{s}, Mailboxes: []wire.Server{s}}, ready)

@@ -140,17 +140,21 @@ func listConvict(cmd *cobra.Command, args []string) error {
 }
 
 // readConvictions returns the keys of the mailboxes that a file's proofs convict. Only a key is proved, not an address.
-func readConvictions(path string) (keys []wire.Key, err error) {
+func readConvictions(path string) ([]wire.Key, error) {
 	const maxProofs = 16 << 20
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(file, maxProofs+1))
+	return convictions(file, maxProofs)
+}
+
+func convictions(proofs io.Reader, limit int64) (keys []wire.Key, err error) {
+	text, err := io.ReadAll(io.LimitReader(proofs, limit+1))
 	if err != nil {
 		return nil, err
-	} else if len(text) > maxProofs {
+	} else if int64(len(text)) > limit {
 		return nil, errors.New("it is too large to be a file of proofs")
 	}
 	for more := true; more; more = bytes.Contains(text, []byte("-----BEGIN")) {
@@ -231,33 +235,32 @@ func probe(ctx context.Context, s wire.Server, asMailbox bool) error {
 		return nil
 	}
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	return probeDeposit(conn, channel)
-}
-
-// probeDeposit leaves a few bytes in a new box, since a mailbox whose disk is full still answers.
-func probeDeposit(conn io.ReadWriter, box wire.Name) error {
-	_, key, _ := ed25519.GenerateKey(nil)
-	part := wire.Part{Data: []byte("probe")}
-	deposit := &wire.CheckIn{Slot: wire.NewSlot(key, box, 1, part.Data), Keep: []wire.PartID{part.ID}, Upload: []wire.Part{part}}
-	if _, err := conn.Write(wire.Append(nil, deposit)); err != nil {
-		return err
-	}
-	answer, err := wire.Read(conn)
-	var refusal wire.Refusal
-	switch answer := answer.(type) {
-	case nil:
-		return fmt.Errorf("it does not answer a deposit: %w", err)
-	case *wire.Refusal:
-		refusal = *answer
-	case *wire.CheckedIn:
-		if refusal = (wire.Refusal{Code: wire.RefusedFull, Limit: answer.Limit}); len(answer.Missing) == 0 {
-			return nil
-		}
-	default:
-		return errors.New("it answers a deposit with something else")
-	}
-	if refusal.Limit == wire.LimitAddressBoxes || refusal.Limit == wire.LimitAddressBytes {
+	_, err = leaveDeposit(conn, channel)
+	if refused, ok := errors.AsType[*transport.RefusedError](err); ok && (refused.Limit == wire.LimitAddressBoxes || refused.Limit == wire.LimitAddressBytes) {
 		return nil // This machine has probed too often today, which says nothing of the mailbox.
 	}
-	return &transport.RefusedError{Refusal: refusal}
+	return err
+}
+
+// leaveDeposit puts a few bytes in a new box, since a mailbox whose disk is full still answers.
+func leaveDeposit(conn io.ReadWriter, box wire.Name) (wire.Slot, error) {
+	_, key, _ := ed25519.GenerateKey(nil)
+	part := wire.Part{Data: []byte("probe")}
+	slot := wire.NewSlot(key, box, 1, part.Data)
+	if _, err := conn.Write(wire.Append(nil, &wire.CheckIn{Slot: slot, Keep: []wire.PartID{part.ID}, Upload: []wire.Part{part}})); err != nil {
+		return slot, err
+	}
+	answer, err := wire.Read(conn)
+	switch answer := answer.(type) {
+	case nil:
+		return slot, fmt.Errorf("it does not answer a deposit: %w", err)
+	case *wire.Refusal:
+		return slot, &transport.RefusedError{Refusal: *answer}
+	case *wire.CheckedIn:
+		if len(answer.Missing) > 0 {
+			return slot, &transport.RefusedError{Refusal: wire.Refusal{Code: wire.RefusedFull, Limit: answer.Limit}}
+		}
+		return slot, nil
+	}
+	return slot, errors.New("it answers a deposit with something else")
 }

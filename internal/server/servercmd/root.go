@@ -20,7 +20,7 @@ func Main() int {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(ServeCommand(wire.Relay, nil), ServeCommand(wire.Mailbox, nil), bothCommand(), clusterCommand(), listCommand(), release.Command())
+	root.AddCommand(ServeCommand(wire.Relay, nil), ServeCommand(wire.Mailbox, nil), bothCommand(), clusterCommand(), PoolCommand(nil), listCommand(), release.Command())
 	understood := false
 	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
 		err := cmd.ValidateRequiredFlags()

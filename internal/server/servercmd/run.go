@@ -54,6 +54,7 @@ type Options struct {
 	Operator  string
 	// Follow is the address of the list that the server is on, as URL#KEY, if it is to hand on editions.
 	Follow string
+	Join   Join
 	// NoGateway keeps a relay that follows a list from forwarding for devices without UDP, which spares it their traffic with
 	// other servers. It is off because mailboxes then need a connection for each. Turn it on where traffic is dear. See journal/gateways.md.
 	NoGateway bool
@@ -122,6 +123,11 @@ func Run(ctx context.Context, o Options) (err error) {
 	if err != nil {
 		return err
 	}
+	stopJoining, err := o.join(ctx, key)
+	if err != nil {
+		return err
+	}
+	defer stopJoining()
 	if o.month == nil {
 		if o.month, err = o.openMonth(); err != nil {
 			return err

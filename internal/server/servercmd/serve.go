@@ -96,6 +96,7 @@ func (o *serveFlags) addShared(f *pflag.FlagSet) {
 	// --follow lets devices get the list, as a difference, while its publisher is down. It is off because a server cannot know
 	// which list it is on. Set it on any list that vaults follow. See journal/the-server-list.md.
 	f.StringVar(&o.Follow, "follow", "", "hand on the editions of the list at this `URL#KEY`")
+	o.Join.addFlags(f)
 	// Tokens keep strangers from filling or crowding the server; their cost was not measured. They are off because
 	// a public server must admit anyone. Use them for a private one.
 	// Nearest entry: journal/bugs/S5-one-address-denies-service.md.
