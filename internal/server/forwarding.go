@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"crypto/rand"
 	"math"
 	"net"
@@ -58,21 +59,21 @@ func (c *conn) passOn(m *wire.Forward, b *batch) {
 		c.passenger.Payer.Way = share.Datagram
 	}
 	if b.cost += len(m.Data); g == nil || !g.Forward(c.passenger, m) {
-		c.passBack(&wire.Forwarded{Flow: m.Flow})
+		c.passBack([]wire.Forwarded{{Flow: m.Flow}})
 	}
 }
 
-func (c *conn) passBack(m *wire.Forwarded) {
-	var out wire.Message = m
-	if c.tap != nil {
-		if out = c.tap.Outbound(&wire.Forwarded{Flow: m.Flow, Data: append([]byte(nil), m.Data...)}); out == nil {
-			return
-		}
-	}
+func (c *conn) passBack(returned []wire.Forwarded) {
 	scratch := newChunk()
 	defer chunks.Put(scratch)
-	c.put(fromGateway, &outFrame{body: wire.Append(scratch.buf[:0], out)}, nil)
-	c.spend(frameCost + 2*len(m.Data))
+	for _, m := range returned {
+		if c.spend(frameCost + 2*len(m.Data)); c.tap != nil {
+			m.Data = bytes.Clone(m.Data)
+		}
+		if out := c.outbound(&m); out != nil {
+			c.put(fromGateway, &outFrame{body: wire.Append(scratch.buf[:0], out)}, nil)
+		}
+	}
 	c.link.flush()
 }
 

@@ -3,6 +3,7 @@ package datagram
 import (
 	"bytes"
 	"io"
+	"time"
 )
 
 // Between a gateway and a server, each datagram has a tag in front, which the server sends back with its answers.
@@ -15,6 +16,9 @@ type Tag = [12]byte
 
 // The sizes of what a gateway adds.
 const ShareSize, TagOverhead = 4, 1 + len(Tag{})
+
+// GatherFor is the longest that a gateway holds the answer to an ask, for the answers to a client's other asks.
+const GatherFor = 150 * time.Millisecond
 
 // AppendTagged appends a datagram with its tag. kind is TypeFromGateway or TypeToGateway.
 func AppendTagged(dst []byte, kind Type, tag Tag, b []byte) []byte {

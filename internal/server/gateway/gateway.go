@@ -81,12 +81,14 @@ type Gateway struct {
 	buf        [datagram.TagOverhead + datagram.MaxSize]byte
 }
 
-// Client is one connection to the relay. Its Payer and Return are set before it is used.
+// Client is one connection to the relay. Its exported fields are set before it is used.
 type Client struct {
 	Payer share.Payer
-	// Return must not block, or keep the message.
-	Return func(*wire.Forwarded)
-	flows  []*flow
+	// Return must not block, or keep the messages.
+	Return func([]wire.Forwarded)
+
+	flows []*flow
+	gathering
 }
 
 type flow struct {
@@ -161,7 +163,9 @@ func (g *Gateway) Forward(c *Client, m *wire.Forward) (served bool) {
 		return false
 	}
 	f := g.flowOf(c, m, t)
-	f.credit = credit
+	if f.credit = credit; datagram.TypeOf(m.Data) == datagram.TypeUp {
+		c.asks++
+	}
 	switch {
 	case t.usable(now):
 		g.send(t, datagram.AppendTagged(g.buf[:0], datagram.TypeFromGateway, f.tag, m.Data), now)
@@ -219,25 +223,3 @@ func (g *Gateway) Leave(c *Client) {
 	}
 	c.flows = nil
 }
-
-// reader passes answers back.
-type reader struct{ *Gateway }
-
-func (g reader) Take(from udpport.Addr, b []byte) {
-	tag, inner, ok := datagram.CutTag(datagram.TypeToGateway, b)
-	ok = g.config.Count(len(b)) && ok
-	g.mu.Lock()
-	f := g.flows[tag]
-	if ok = ok && f != nil && f.target.addr == from.Remote && f.credit > 0; ok {
-		f.credit, f.target.unheard = f.credit-int32(len(b)), time.Time{}
-		g.counts.Returned++
-	} else {
-		g.counts.Stray++
-	}
-	g.mu.Unlock()
-	if ok {
-		f.client.Return(&wire.Forwarded{Flow: f.number, Data: inner})
-	}
-}
-
-func (reader) EndTurn() {}

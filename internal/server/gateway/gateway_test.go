@@ -128,12 +128,12 @@ func (r *rig) place(name string, at netip.AddrPort, holder string) {
 
 type client struct {
 	Client
-	got int
+	got atomic.Int32
 }
 
 func newClient(addr string, vault byte) *client {
 	c := &client{Client: Client{Payer: share.Payer{Addr: netip.MustParseAddr(addr), Vault: wire.Name{vault}}}}
-	c.Return = func(*wire.Forwarded) { c.got++ }
+	c.Return = func(all []wire.Forwarded) { c.got.Add(int32(len(all))) }
 	return c
 }
 
@@ -229,14 +229,41 @@ func TestOnlyAFlowsServerIsPassedBackAndOnlySoMuch(t *testing.T) {
 		answer := datagram.AppendTagged(nil, datagram.TypeToGateway, toA[0].tag, make([]byte, 1024-datagram.TagOverhead))
 		reader{r.Gateway}.Take(udpport.Addr{Remote: there}, answer)
 		for i := range 1000 {
-			if c.got != min(i, credit/1024) || neighbour.got != 0 {
-				t.Fatalf("%d of %d came back", c.got, i)
+			if int(c.got.Load()) != min(i, credit/1024) || neighbour.got.Load() != 0 {
+				t.Fatalf("%d of %d came back", c.got.Load(), i)
 			}
 			reader{r.Gateway}.Take(udpport.Addr{Remote: here}, answer)
 		}
 		r.Leave(&c.Client)
 		if _, flows := r.Stats(); flows != 1 {
 			t.Errorf("%d flows are left", flows)
+		}
+	})
+}
+
+func TestAnswersToAsksLeaveTogetherAndNewsAtOnce(t *testing.T) {
+	inRig(t, func(r *rig) {
+		r.list("m")
+		r.place("m", here, "m")
+		c := newClient("192.0.2.1", 0)
+		first, _ := r.forward(c, 0, "m")
+		play := func(asks int, downs ...int) int32 {
+			for range asks {
+				r.Forward(&c.Client, &wire.Forward{To: targetOf("m"), Data: []byte{byte(datagram.TypeUp)}})
+			}
+			for _, size := range downs {
+				down := append([]byte{byte(datagram.TypeDown)}, make([]byte, size-1)...)
+				reader{r.Gateway}.Take(udpport.Addr{Remote: here}, datagram.AppendTagged(nil, datagram.TypeToGateway, first[0].tag, down))
+			}
+			synctest.Wait()
+			return c.got.Swap(0)
+		}
+		const answer, notice = datagram.BareSize, datagram.BareSize + 12
+		if play(3, answer, answer) != 0 || play(0, notice) != 3 || play(0, answer) != 1 || play(2, answer) != 0 {
+			t.Fatal("answers do not wait for the last, or a notice does")
+		}
+		if time.Sleep(datagram.GatherFor); play(0) != 1 || play(1, answer) != 1 {
+			t.Error("a lost ask holds the others up, or later ones")
 		}
 	})
 }

@@ -87,6 +87,9 @@ func (c *Courier) ask(l *line, token *wire.Packet) (sent bool) {
 	c.transmit(l, b)
 	c.await(l)
 	l.askAt, l.askedAt, l.askIn, l.token = 0, c.now, c.timeout(l), token
+	if l.indirect {
+		l.askIn += datagram.GatherFor
+	}
 	c.due(l.askedAt + l.askIn)
 	return true
 }
