@@ -56,14 +56,16 @@ type Invitation struct {
 
 	// Guarded by the vault's lock.
 	request *pairing.Message
+	askedAt time.Time
 	reply   pairing.Message
 	replied map[wire.Path]time.Time
-	heard   time.Time // when the newcomer last asked
+	heard   time.Time               // when the newcomer last asked
+	asks    map[wire.Path]time.Time // the same for each path
 }
 
 // Invite opens an invitation. A newcomer that is refused is told the error, and its code by reason.
 func Invite(d *driver.Driver, reason func(error) string) (*Invitation, error) {
-	i := &Invitation{device: d, reason: reason, expired: make(chan struct{}), asked: make(chan struct{}), replied: map[wire.Path]time.Time{}}
+	i := &Invitation{device: d, reason: reason, expired: make(chan struct{}), asked: make(chan struct{}), replied: map[wire.Path]time.Time{}, asks: map[wire.Path]time.Time{}}
 	i.ends = d.Options().Now().Round(0).Add(codeLifetime)
 	err := d.View(func(c *core.Core) error {
 		i.sponsor = c.Replica.ID()
@@ -137,11 +139,11 @@ func (i *Invitation) Handle(e paths.Event) bool {
 	}
 	id := m.Device.ID()
 	if i.request == nil {
-		i.request, i.reply.To = m, &id
+		i.request, i.reply.To, i.askedAt = m, &id, time.Now()
 		close(i.asked)
 	}
 	if id == *i.reply.To {
-		i.heard = time.Now()
+		i.heard, i.asks[e.Path] = time.Now(), time.Now()
 	}
 	if time.Since(i.replied[e.Path]) > requestEvery/2 {
 		i.replied[e.Path] = time.Now()
@@ -241,6 +243,7 @@ func (i *Invitation) Wait(ctx context.Context, confirm func(Newcomer) bool) (New
 			return c.Replica.Admit(device, i.request.Consent, was...)
 		})
 	}
+	i.awaitOtherPaths()
 	var frontier []format.Ref
 	if viewErr := d.View(func(c *core.Core) error {
 		var welcome []byte
@@ -248,8 +251,14 @@ func (i *Invitation) Wait(ctx context.Context, confirm func(Newcomer) bool) (New
 			welcome, err = c.Replica.Letters.Welcome(device.ID())
 			i.reply.Short = slices.ContainsFunc(c.Lacks(), func(l status.Lack) bool { return l.Reason == status.Lost })
 		}
-		i.answer(welcome, err)
-		return err
+		if err != nil {
+			i.answer(nil, err)
+			return err
+		}
+		parts, by := i.cutHeadStart(c)
+		i.answer(welcome, nil)
+		i.sendHeadStart(parts, by)
+		return nil
 	}); viewErr != nil {
 		select {
 		case <-time.After(refusalWait):

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keystead.example/keystead/internal/device/driver"
@@ -59,7 +60,7 @@ type Progress struct {
 
 // Join gives a new driver the vault of the device that showed the code.
 func Join(ctx context.Context, d *driver.Driver, r Request) error {
-	j := &joining{Request: r, device: d}
+	j := &joining{Request: r, device: d, parts: make(chan *pairing.Part, pairing.MaxParts)}
 	defer j.close()
 	return j.run(ctx)
 }
@@ -67,12 +68,22 @@ func Join(ctx context.Context, d *driver.Driver, r Request) error {
 type joining struct {
 	Request
 	device *driver.Driver
+	links  driver.Links // those of the pairing, while they are open
+	parts  chan *pairing.Part
 
 	earlier      *core.Core
 	earlierStore storage.Store
 }
 
+func (j *joining) hangUp() {
+	if j.links != nil {
+		j.links.Abort()
+		j.links = nil
+	}
+}
+
 func (j *joining) close() {
+	j.hangUp()
 	if j.earlierStore != nil {
 		_ = j.earlierStore.Close()
 	}
@@ -122,7 +133,7 @@ func (j *joining) run(ctx context.Context) error {
 	if hook := labhook.From(ctx).OnJoin; hook != nil {
 		hook(j.Owner)
 	}
-	d.Connect()
+	j.connect(ctx, reply.Follows, &state)
 	if err := j.fetch(ctx, &state); errors.Is(err, replica.ErrNotPaired) {
 		return err
 	} else if err != nil {
@@ -229,10 +240,16 @@ func (j *joining) request(d *crypt.Device) *pairing.Message {
 // ask repeats the request on every path until the sponsor has decided. The passphrase is hashed while they
 // are dialled, and before any request leaves: a phone that lacks the memory for it must not be admitted first.
 func (j *joining) ask(ctx context.Context, m *pairing.Message, wrapping func() crypt.Wrapped) (*pairing.Message, error) {
-	id, request := m.Device.ID(), j.Code.Seal(rand.Reader, m)
+	id := m.Device.ID()
+	var far atomic.Bool
 	var up sync.Map
 	var manager driver.Links
-	send := func(path wire.Path) { wrapping(); manager.Send(path, request) }
+	send := func(path wire.Path) {
+		wrapping()
+		request := *m
+		request.Far = far.Load()
+		manager.Send(path, j.Code.Seal(rand.Reader, &request))
+	}
 	replies, done := make(chan *pairing.Message), make(chan struct{})
 	config := j.device.PathsConfig(func(e paths.Event) {
 		switch m := j.Code.Open(e.Message); {
@@ -244,17 +261,29 @@ func (j *joining) ask(ctx context.Context, m *pairing.Message, wrapping func() c
 			up.Delete(e.Path)
 		case m == nil:
 			rejectPairing(j.device, e)
-		case m.To != nil && *m.To == id:
+		case m.To == nil || *m.To != id:
+		case m.Part != nil:
+			select {
+			case j.parts <- m.Part:
+			default: // There is room for all, so this is a repeat.
+			}
+		default:
 			select {
 			case replies <- m:
 			case <-done:
 			}
 		}
 	})
-	config.Opening = func(path wire.Path, _ time.Duration, _ bool) { send(path) }
+	config.Opening = func(path wire.Path, roundTrip time.Duration, _ bool) {
+		// A head start keeps these links open beside the device's own, and two cannot listen on one port.
+		if roundTrip >= farTrip && config.Listen == "" {
+			far.Store(true)
+		}
+		send(path)
+	}
 	config.NoPunching = true
 	manager = j.device.OpenLinks(config)
-	defer manager.Abort()
+	j.links = manager
 	defer close(done)
 	var widen <-chan time.Time
 	if !j.device.Options().Network.NoServers {

@@ -120,6 +120,10 @@ type Message struct {
 	Leaves *format.Hash `cbor:"43,keyasint,omitempty"`
 	// Short, with Welcome, says that the sponsor may have lost edits, which the newcomer then lacks too.
 	Short bool `cbor:"44,keyasint,omitempty"`
+	// Far, in a request, asks for a head start. Follows, with Welcome, counts the parts of each of its envelopes.
+	Far     bool     `cbor:"50,keyasint,omitempty"`
+	Follows []uint16 `cbor:"51,keyasint,omitempty"`
+	Part    *Part    `cbor:"52,keyasint,omitempty"`
 	// Outdated says that its sender runs an earlier release, with which a pairing could never be completed.
 	Outdated bool `cbor:"-"`
 }

@@ -28,6 +28,9 @@ type Downloader struct {
 	replica *replica.Replica
 	x       *exchange.Exchange
 
+	// Paused says that what is missing is on its way by other means.
+	Paused bool
+
 	lanes    [link.Lanes]lane
 	partials *chunks.Partials // nil until needed
 	// Whole chunks gather in memory, so that an attachment costs few writes. They and partials are stored at KeepAt.
@@ -160,6 +163,9 @@ func (dn *Downloader) stalled(l *lane) bool {
 
 // Download keeps each lane busy while anything is missing.
 func (dn *Downloader) Download() {
+	if dn.Paused {
+		return
+	}
 	behind := dn.peers.Any(dn.peers.MustFetchFrom)
 	if !behind {
 		dn.replica.Branches.DropHints()
