@@ -41,12 +41,13 @@ func (c *farConn) Read(b []byte) (n int, err error) {
 func TestAFarNewcomerGetsTheVaultBehindItsWelcomeOrElseFetchesIt(t *testing.T) {
 	const records, size = 30, 10 << 10
 	for _, c := range []struct {
-		name              string
-		relays, mailboxes int
-		checkpoint, muted bool
+		name                      string
+		relays, mailboxes         int
+		checkpoint, erased, muted bool
 	}{
 		{name: "edits", relays: 2, mailboxes: 3},
 		{name: "a checkpoint", relays: 2, mailboxes: 3, checkpoint: true},
+		{name: "erased history", relays: 2, mailboxes: 3, checkpoint: true, erased: true},
 		{name: "one relay", relays: 1},
 		{name: "one mailbox", mailboxes: 1},
 		{name: "a server that stops forwarding", relays: 1, muted: true},
@@ -62,6 +63,12 @@ func TestAFarNewcomerGetsTheVaultBehindItsWelcomeOrElseFetchesIt(t *testing.T) {
 				if c.checkpoint {
 					w.set(laptop, "junk", "junk")
 					w.purge(laptop, "junk")
+					laptop.Connect()
+					time.Sleep(time.Minute)
+				}
+				if c.erased {
+					w.converge(laptop, w.pair(laptop, w.blank(), "desktop"))
+					time.Sleep(time.Minute)
 				}
 				var dials, fetched atomic.Int64
 				dial := phone.options.Network.Dial

@@ -37,7 +37,9 @@ func (i *Invitation) cutHeadStart(c *core.Core) (parts []*pairing.Part, by []wir
 		}
 	}
 	if by != nil && i.request.Far {
-		parts, i.reply.Follows = pairing.Cut(c.Scheduler.HeadStart(*i.reply.To, pairing.LeastHeadStart, pairing.MostHeadStart))
+		if envelopes := c.Scheduler.HeadStart(*i.reply.To, pairing.LeastHeadStart, pairing.MostHeadStart); envelopes != nil && i.device.Flush() == nil {
+			parts, i.reply.Follows = pairing.Cut(envelopes)
+		}
 	}
 	return parts, by
 }
