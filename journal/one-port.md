@@ -12,7 +12,7 @@ A sign-in page read as a wrong server key. A proxy needed the daemon restarted w
 | Option | Verdict |
 |---|---|
 | Two servers with two keys, chosen by ALPN or SNI | Datagrams have no handshake to choose by, and the role would show on the wire. Not built |
-| **One key in both roles** | Chosen. Every mailbox already forwards, and a vault's channel depends on the role, so the protocol did not change |
+| **One key in both roles** | Chosen. Every mailbox already forwards, and a vault's channel depends on the role, so the protocol did not change. It must also [tell devices their addresses](bugs/one-port-punches-no-holes.md) |
 
 The two-port form stays, because lists that are in use pin its relay's key.
 

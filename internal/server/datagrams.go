@@ -32,7 +32,7 @@ type datagrams struct {
 	fullRefusals *rate.Limiter
 
 	// The reader's own.
-	reflector *reflector.Reflector // nil on a mailbox
+	reflector *reflector.Reflector // also on a mailbox, which may be listed as a relay too
 	reader    PromptReader         // nil if the Handler is none
 	triage    triage
 	turn      [wire.MaxBatch]booth.Request
@@ -56,7 +56,7 @@ func (s *Server) ServeDatagrams(port udpport.Port, dir string) {
 	d := &datagrams{
 		server: s, port: port, files: ticketFiles{dir: dir, log: s.log}, closed: make(chan struct{}), sooner: make(chan struct{}, 1),
 		work: work{channels: map[wire.Name]int{}, sites: map[Source]int{}}, taps: map[booth.Member]*tap{},
-		fullRefusals: rate.NewLimiter(rate.Every(loneWithin/loneDials), loneDials),
+		fullRefusals: rate.NewLimiter(rate.Every(loneWithin/loneDials), loneDials), reflector: reflector.New(),
 	}
 	config := booth.Config{
 		Random: bufio.NewReader(rand.Reader), Send: d.send, Admits: d.admits, Quota: s.welcome().Quota,
@@ -64,9 +64,7 @@ func (s *Server) ServeDatagrams(port udpport.Port, dir string) {
 		Leases:    s.limits.Leases, AddrDatagramRate: s.limits.AddrDatagramRate, AddrByteRate: s.limits.AddrByteRate,
 		Traffic: s.traffic, Started: s.started, NearCap: s.nearCap, Behind: d.behind, IsGateway: s.isGateway,
 	}
-	if s.handler == nil {
-		d.reflector = reflector.New()
-	} else if s.intercept == nil {
+	if s.intercept == nil {
 		d.reader, _ = s.handler.(PromptReader)
 	}
 	d.booth = booth.New(config, time.Now())
@@ -151,7 +149,7 @@ func (d *datagrams) Take(from udpport.Addr, b []byte) {
 		s.metrics.dropped.denied.Inc()
 		return
 	}
-	if d.reflector != nil && d.reflector.Answer(b, from.Remote) {
+	if d.reflector.Answer(b, from.Remote) {
 		d.locked(func() { d.booth.Reflect(time.Now(), from, b) })
 		return
 	}

@@ -164,9 +164,6 @@ func (m *Manager) checkServer(ctx context.Context, path wire.Path, said trouble,
 	if conn.Proxied {
 		check.Detail += ", through the proxy"
 	}
-	if path.Role == wire.Relay && conn.Welcome.Quota != 0 {
-		check.Detail += "; it is a mailbox listed as a relay, so it forwards but cannot help with hole punching"
-	}
 	return check
 }
 

@@ -182,7 +182,8 @@ func listProbe(cmd *cobra.Command, args []string) error {
 	probes.SetLimit(32)
 	for i, s := range servers {
 		probes.Go(func() error {
-			faults[i] = probe(cmd.Context(), s, i >= len(list.Relays))
+			// A server in both roles is a mailbox.
+			faults[i] = probe(cmd.Context(), s, slices.ContainsFunc(list.Mailboxes, func(m wire.Server) bool { return m.Key == s.Key }))
 			return nil
 		})
 	}

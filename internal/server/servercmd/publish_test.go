@@ -3,15 +3,18 @@ package servercmd
 import (
 	"crypto/ed25519"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"keystead.example/keystead/internal/host/direct/reflector"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
@@ -43,6 +46,27 @@ func onList(t *testing.T, l *serverlist.List, verb string, args ...string) (stri
 	must(0, os.WriteFile(path, l.Marshal(), 0o600))
 	out, err := exec.CommandContext(t.Context(), "keystead-server", append([]string{"list", verb, path}, args...)...).CombinedOutput()
 	return string(out), must(serverlist.Parse(must(os.ReadFile(path)))), err
+}
+
+// That is how `both --listen` lists its one server.
+func TestAMailboxInBothRolesPassesTheProbeAndTellsAnAddress(t *testing.T) {
+	one := serving(t, wire.Mailbox)
+	if out, _, err := onList(t, &serverlist.List{Relays: []wire.Server{one}, Mailboxes: []wire.Server{one}}, "probe"); err != nil {
+		t.Error(out)
+	}
+	if out, _, err := onList(t, &serverlist.List{Relays: []wire.Server{one}}, "probe"); err == nil || !strings.Contains(out, "wrong role") {
+		t.Errorf("as a relay alone: %s", out)
+	}
+
+	conn := must(net.Dial("udp", one.Addr))
+	defer conn.Close()
+	must(conn.Write(reflector.Request(reflector.ID{1})))
+	must(0, conn.SetReadDeadline(time.Now().Add(30*time.Second)))
+	answer := make([]byte, 100)
+	n, err := conn.Read(answer)
+	if _, seen, ok := reflector.ParseAnswer(answer[:n]); !ok || seen.String() != conn.LocalAddr().String() {
+		t.Errorf("it sees %v at %v: %v", conn.LocalAddr(), seen, err)
+	}
 }
 
 func TestProbeFindsWrongRolesAndKeys(t *testing.T) {
