@@ -206,7 +206,8 @@ func (d *device) choosePaths() {
 	choices, reach := conditions.ChooseCurrent(nil, d.vault.relays, d.vault.mailboxes)
 	choices = slices.DeleteFunc(choices, func(c routes.Choice) bool {
 		p := &d.paths[c.Route]
-		return c.Standby && !d.standingBy && (p.Role != wire.Mailbox || (!p.open || !p.leased) && !d.hunt.Opens(c.Rank))
+		early := p.Role == wire.Mailbox && (p.open && p.leased && (p.answered || d.hunt.Deadline() != 0) || d.hunt.Opens(c.Rank))
+		return c.Standby && !d.standingBy && !early
 	})
 	if reach != d.reach && (d.muster == nil || d.ramp.Over()) {
 		d.stateReach(reach)

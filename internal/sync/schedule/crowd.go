@@ -63,9 +63,10 @@ func (dl *dialler) reviewHunt() {
 }
 
 // standsByEarly reports whether a further mailbox is on standby straight after an outage: the hunt needs it, or it is open by datagram already.
-// Closing that would throw its first answer away, and it would be read again later.
+// Closing that would throw its first answer away, and it would be read again later. But one that is still silent when the hunt is over
+// is probably overloaded, and would soon be dialled.
 func (dl *dialler) standsByEarly(l *link.Link, rank int) bool {
-	return l.Role == wire.Mailbox && (l.Open && l.Leased || dl.hunt.Opens(rank))
+	return l.Role == wire.Mailbox && (l.Box != nil && l.Leased && (l.Box.Answered() || dl.hunt.Deadline() != 0) || dl.hunt.Opens(rank))
 }
 
 func (dl *dialler) rampFacts() ramp.Facts {
