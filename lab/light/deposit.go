@@ -20,6 +20,7 @@ type depositor struct {
 	depositAt, hushUntil time.Duration
 	// Receipts are passed on at shareAt. An edit that needs no deposit shows in one slot at traceAt.
 	shareAt, sharedAt, traceAt time.Duration
+	quietUpTo                  uint32 // the latest statement that is only word of what a muster brought
 	traces                     bool
 	ownNews                    bool // this device wrote the latest of what it holds
 }
@@ -83,7 +84,11 @@ func (d *device) planWrites() {
 			d.tell(d.note(statement).seal(&d.vault.secret, ackSize+d.receipts()))
 		}
 	}
-	if deposits, speaks := d.passed(&d.depositAt), d.passed(&d.hushUntil); deposits || speaks || traces || shares {
+	speaks := d.passed(&d.hushUntil)
+	if speaks {
+		d.quietUpTo = d.counters[d.index] + 1
+	}
+	if d.passed(&d.depositAt) || speaks || traces || shares {
 		d.traces = d.traces || traces
 		d.reviewBoxes()
 	}
@@ -101,13 +106,25 @@ func (d *device) review(p *path) {
 		return
 	}
 	word := d.hushUntil == 0 && d.anyPeer(func(peer *peer) bool { return isAway(peer) && peer.waitsFor > p.wrote })
+	quiet := word && !d.anyPeer(func(peer *peer) bool { return isAway(peer) && peer.waitsFor > d.quietUpTo })
+	word = word && (!quiet || d.takesQuietWord(p))
 	trace := d.traces && !p.spare && p.works()
 	if d.traces = d.traces && !trace; trace && !d.anyPeer(isAway) {
 		d.unsent = 0
 	}
 	if serves || word || p.share || trace && p.shows < held {
-		d.checkIn(p, serves, word)
+		d.checkIn(p, serves, word && !quiet)
 	}
+}
+
+func (d *device) takesQuietWord(p *path) bool {
+	before := 0
+	for i := 0; &d.paths[i] != p; i++ {
+		if o := &d.paths[i]; o.Role == wire.Mailbox && o.works() {
+			before++
+		}
+	}
+	return before < tuning.QuietMailboxes
 }
 
 // lookForDeposits reads every mailbox before others' edits are deposited, in case their author has done that.

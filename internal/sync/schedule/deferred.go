@@ -22,7 +22,7 @@ func (dp *depositor) deferUpkeep() {
 func (dp *depositor) reviewUpkeep() {
 	s := dp.s
 	if s.clock.Passed(dp.hushUntil) {
-		dp.hushUntil = 0
+		dp.hushUntil, dp.quietUpTo = 0, s.replica.Rollback.Counter()+1
 		s.links.ReviewBoxes(0)
 	}
 	if dp.upkeepAt == 0 {
@@ -47,6 +47,27 @@ func (dp *depositor) hushed() bool {
 	s := dp.s
 	return dp.hushUntil > s.clock.Now && !s.round.hurry && !s.links.Leaving && s.peers.Any(s.absent) &&
 		!s.peers.Any(func(p *peer.Peer) bool { return s.absent(p) && (s.peers.MustFetchFrom(p) || p.Known.Stated.Restored) })
+}
+
+// waitsQuietly reports whether a peer waits only to hear what this device has had since an outage. It is away, and reads every mailbox
+// when it returns. So that word goes to few of them and wakes nobody: each notice would draw a read from every peer that is here.
+func (dp *depositor) waitsQuietly(p *peer.Peer) bool {
+	s := dp.s
+	return s.absent(p) && p.Known.WaitsFor <= dp.quietUpTo && !s.round.hurry && !s.links.Leaving &&
+		!s.peers.MustFetchFrom(p) && !p.Known.Stated.Restored && p.Known.Stated.Roster == s.replica.Roster().Digest
+}
+
+// takesQuietWord reports whether a mailbox is among the first that work.
+func (dp *depositor) takesQuietWord(l *link.Link) bool {
+	before := 0
+	for _, other := range dp.s.dials.routed {
+		if other == l {
+			return before < tuning.QuietMailboxes
+		} else if other.Box != nil && other.Works() {
+			before++
+		}
+	}
+	return false
 }
 
 // holdersHintWait is how long an author gathers acknowledgements. All have heard the statements that closed a muster, so its hint of those waits with the upkeep.

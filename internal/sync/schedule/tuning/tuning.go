@@ -136,6 +136,8 @@ const (
 	HedgeTrips = 5
 	// After a muster, word for the peers that have not come waits for up to LongestHush.
 	LongestHush = 20 * time.Second
+	// It then goes to QuietMailboxes. One might hide it.
+	QuietMailboxes = 2
 	// Within CrowdFor, each first read by datagram asks for CrowdBacklog bytes of small parts.
 	CrowdBacklog = 3 << 10
 	// For CrowdFor after an outage, a server that fails is taken to be crowded. That leaves a stand-in time to keep
