@@ -309,7 +309,7 @@ func (d *device) greet(p *path) {
 }
 
 func (d *device) call(p *path, peers uint32) {
-	if peers != 0 {
+	if spared := p.Role == wire.Mailbox && d.crowdUntil > d.clock.Now && d.relayOpen(); peers != 0 && !spared {
 		d.send(p, 0, d.token(peers))
 	}
 }

@@ -272,6 +272,9 @@ func (cl *calling) hushRoutine(l *link.Link, peers []*peer.Peer) {
 
 func (cl *calling) callOn(l *link.Link, peers []*peer.Peer) {
 	s := cl.s
+	if l.Box != nil && s.dials.sparesMailboxes() {
+		return
+	}
 	for _, p := range peers {
 		p.CalledAt = s.clock.Now
 	}

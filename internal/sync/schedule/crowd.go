@@ -47,6 +47,13 @@ func (dl *dialler) inTurn(want []*link.Link) []*link.Link {
 	return slices.DeleteFunc(want, func(l *link.Link) bool { return waits(l) && (l.Role != wire.Mailbox || !dl.hunt.Opens(l.Rank)) })
 }
 
+// sparesMailboxes reports whether calls go by the relays alone, just after an outage. A peer that is coming back has its leases before its relay,
+// and its answer by mailbox would cost both a handshake. One that no relay reaches gets deposits meanwhile, and the next routine call.
+func (dl *dialler) sparesMailboxes() bool {
+	s := dl.s
+	return dl.crowdUntil > s.clock.Now && !s.round.hurry && s.links.RelayOpen()
+}
+
 func (dl *dialler) reviewHunt() {
 	s := dl.s
 	if !s.clock.Passed(dl.hunt.Deadline()) {
