@@ -61,7 +61,7 @@ func (d *device) noteNews(edits holdings) {
 		}
 	}
 	d.changedAt = d.clock.Now
-	if owns := d.ownNews && d.unsent > 0; owns {
+	if d.unsent > 0 {
 		d.clock.Sooner(&d.depositAt, tuning.Gather)
 	} else {
 		d.clock.Sooner(&d.depositAt, tuning.HolderWait)
@@ -109,7 +109,7 @@ func (d *device) review(p *path) {
 	quiet := word && !d.anyPeer(func(peer *peer) bool { return isAway(peer) && peer.waitsFor > d.quietUpTo })
 	word = word && (!quiet || d.takesQuietWord(p))
 	trace := d.traces && !p.spare && p.works()
-	if d.traces = d.traces && !trace; trace && !d.anyPeer(isAway) {
+	if d.traces = d.traces && !trace; trace && !d.anyPeer(d.owes) {
 		d.unsent = 0
 	}
 	if serves || word || p.share || trace && p.shows < held {

@@ -61,6 +61,9 @@ type contact struct {
 	recallAt time.Duration
 	calledOn *path
 	caller   uint32
+	// Its greeting, by greetedOn, waits for the muster to say who answers.
+	greetedOn *path
+	greeter   uint32
 }
 
 func isAway(p *peer) bool { return p.presence == away }
@@ -156,6 +159,11 @@ func (d *device) musterFacts() muster.Facts {
 
 func (d *device) reviewMuster() {
 	m, f := d.muster, d.musterFacts()
+	for i := range d.peers {
+		if p := &d.peers[i]; p.greetedOn != nil && p.greetedOn.open && m.Serve(format.DeviceID{byte(i)}, f) {
+			d.send(p.greetedOn, p.greeter, d.note(delivery).seal(&d.vault.secret, min(ackSize+p.held.lacks(d.held)*meanEdit, wire.MaxData)))
+		}
+	}
 	if !m.Over(f) {
 		d.due(m.Next(f))
 		return
@@ -412,8 +420,8 @@ func (d *device) answer(p *path, to uint32, n note, first, news bool) {
 	say := func(k kind, size int) { d.send(p, to, d.note(k).seal(&d.vault.secret, min(size, wire.MaxData))) }
 	switch asks := n.kind == greeting || n.kind == bringing; {
 	case d.muster != nil && d.muster.Holds(id):
-		if asks && d.muster.Serve(id, d.musterFacts()) {
-			say(delivery, ackSize+lacking*meanEdit)
+		if asks {
+			d.peers[n.from].greetedOn, d.peers[n.from].greeter = p, to
 		}
 	case news && (n.kind == greeting || n.kind == statement):
 		say(bringing, ackSize+lacking*meanEdit)
