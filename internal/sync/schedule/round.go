@@ -66,6 +66,9 @@ func (rd *round) startRound() {
 		if p.Presence == peer.Away {
 			p.Presence = peer.Unsure
 		}
+		if rd.mustering != nil && p.UnconfirmedAt != 0 { // It could confirm nothing during the outage.
+			p.UnconfirmedAt = s.clock.Now + tuning.HolderWait
+		}
 	}
 	for _, l := range s.links.All {
 		if l.Open {
