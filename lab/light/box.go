@@ -157,8 +157,11 @@ func (d *device) takeAnswer(p *path, reply *wire.CheckedIn) {
 		if head.from == d.index {
 			continue
 		}
-		if d.noteStatement(head); head.part > p.covers {
-			p.covers, p.offer = head.part, head
+		if d.noteStatement(head); head.part > p.offer.part {
+			p.offer = head
+		}
+		if head.held[head.from] > 0 { // Real devices seldom rely on the deposit of one that only holds the edits.
+			p.covers = max(p.covers, head.part)
 		}
 	}
 }

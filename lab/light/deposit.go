@@ -81,7 +81,9 @@ func (d *device) planWrites() {
 			d.paths[i].share = d.paths[i].open && !d.paths[i].standby
 		}
 		if d.outdate(); d.anyPeer(isHere) {
-			d.tell(d.note(statement).seal(&d.vault.secret, ackSize+d.receipts()))
+			receipts := d.note(statement)
+			receipts.part = d.held.total()
+			d.tell(receipts.seal(&d.vault.secret, ackSize+d.receipts()))
 		}
 	}
 	speaks := d.passed(&d.hushUntil)
@@ -173,6 +175,16 @@ func (d *device) checkIn(p *path, deposits, word bool) {
 	p.counter, p.shows, p.share, p.slots[d.index].signed = head.counter, d.held.total(), p.share && deposits, fingerprint(&request.Slot)
 	d.crowd.count(CheckIns)
 	d.ask(p, request)
+}
+
+// recheck follows a peer's receipts. They show a check-in that woke nobody, which the mailboxes must now show too.
+func (d *device) recheck() {
+	for _, i := range d.vault.mailboxes {
+		if p := &d.paths[i]; p.answered && !p.spare {
+			p.mustRead = true
+			d.clock.Sooner(&p.readAt, tuning.RecheckWait)
+		}
+	}
 }
 
 // receipts returns the size of those from the mailboxes in use.

@@ -53,7 +53,7 @@ type note struct {
 	reach   uint8  // as in a statement
 	counter uint32 // of its sender's statements
 	heard   uint32 // a bit for each peer that its sender has heard in this round
-	part    uint32 // the ID of the latest part in a head's slot, or 0
+	part    uint32 // the ID of the latest part in a head's slot, or of one whose receipts a statement passes on; or 0
 	held    holdings
 }
 

@@ -11,7 +11,6 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/muster"
 	"keystead.example/keystead/internal/sync/routes"
-	"keystead.example/keystead/internal/sync/schedule/clock"
 	"keystead.example/keystead/internal/sync/schedule/tuning"
 )
 
@@ -31,8 +30,8 @@ type talk struct {
 	muster             *muster.Muster
 	greetedAt, saidAt  time.Duration
 	heard              uint32 // a bit for each peer that has spoken by a live path
-	shown              bool
-	callAt             time.Duration
+	shownOn            *path
+	callAt, calledAt   time.Duration
 	late, lateAt       time.Duration // how late an answer has lately come, and when
 }
 
@@ -270,12 +269,15 @@ func (d *device) tell(data []byte) {
 	}
 }
 
-// showSelf calls nobody on the first mailbox, once in a round, so that a copy of this device would notice it.
+// showSelf calls nobody on the first mailbox that works, so that a copy of this device would notice it.
 func (d *device) showSelf() {
 	for _, i := range d.vault.mailboxes {
-		if p := &d.paths[i]; !d.shown && p.open {
-			d.shown = true
-			d.send(p, 0, d.token(0))
+		if p := &d.paths[i]; p.works() && !p.standby {
+			if d.shownOn != p {
+				d.shownOn = p
+				d.send(p, 0, d.token(0))
+			}
+			return
 		}
 	}
 }
@@ -318,6 +320,7 @@ func (d *device) greet(p *path) {
 
 func (d *device) call(p *path, peers uint32) {
 	if spared := p.Role == wire.Mailbox && d.crowdUntil > d.clock.Now && d.relayOpen(); peers != 0 && !spared {
+		d.calledAt = d.clock.Now
 		d.send(p, 0, d.token(peers))
 	}
 }
@@ -348,7 +351,7 @@ func (d *device) takeCall(p *path, m *wire.Packet) {
 		d.crowd.blame(p.server, errPacket)
 		return
 	}
-	if crossed := d.clock.Within(clock.After(d.callAt, -tuning.AwayGap), time.Second); called&^(1<<d.index) != 0 && (!crossed || from < d.index) {
+	if crossed := d.clock.Within(d.calledAt, time.Second); called&^(1<<d.index) != 0 && (!crossed || from < d.index) {
 		p.hushedUntil = d.clock.Now + tuning.AwayGap + tuning.CallSlack
 	}
 	caller := &d.peers[from]
@@ -404,6 +407,9 @@ func (d *device) takePacket(p *path, m *wire.Packet) {
 	}
 	if n.kind != greeting && n.kind != statement {
 		d.take(n.held)
+	}
+	if n.kind == statement && n.part != 0 {
+		d.recheck()
 	}
 	if d.noteStatement(n); !d.owes(from) || asks {
 		from.askedAt = 0
