@@ -14,3 +14,5 @@ A full disk refuses 32 bare check-ins a minute, so that a lone device still lear
 **Tried.** In the study, 2,048 turns at all times mended the slow disk, and doubled the p99 of a mailbox that was short of processor time.
 
 **Test.** `TestAFullDiskPutsOffACrowdsBareCheckIns` and `TestEditsDoNotQueueBehindBareCheckIns`.
+
+**In the rig,** see [the faults](../less-for-each-return.md#the-whole).
