@@ -1,8 +1,8 @@
 # Less work for each return
 
-**Decision.** After an outage, word for an absent author goes to two mailboxes and wakes nobody, and calls go by the relays alone for 25 s. A connection that was made only for a ticket is given up after 1 s.
+**Decision.** After an outage, word for an absent author goes to two mailboxes and wakes nobody, and calls go by the relays alone for 25 s.
 
-**Problem.** In [the rig](the-storm-rig.md) one core missed the storm's target at a quarter of the planned load. A return brought a mailbox 17 reads and 5 check-ins, and the owner waited for one of them.
+**Problem.** In [the rig](the-storm-rig.md) one core was full at half of the planned load. A return brought a mailbox 17 reads and 5 check-ins, and the owner waited for one of them.
 Its profile was flat: a fifth sending, a tenth receiving, and under a tenth each for signatures, the store's reads, compaction and the collector. So fewer messages gain more than faster ones.
 
 ## Each change by itself
@@ -35,7 +35,26 @@ The price: a peer that no relay reaches is not called for up to 26 s. Its edits 
 **The seed that got worse.** The study's hunt made one overloaded run worse. We did not rerun that seed. But the second row shows a cause: a mailbox that is only late looks dead, so more ranks stay open, and each is dialled in the end.
 Closing those when the hunt is over took back a part, and it was the calls that brought the dials down.
 
-RESULTS
+## The whole
+
+One core, 2% without UDP, one run each, on cores that nothing else used. "Before" is the product of [the baseline](the-storm-rig.md#the-baseline), which fared better here than on shared cores.
+Between the two, light devices were also mended to answer a held greeting, and to deposit their own edit, when real ones do. That accounts for some of the shorter waits.
+
+| Load, with those who stay online | To current, p99; worst: before | After | Mailbox's seconds: before | After | Timers late: before; after |
+|---|---|---|--:|--:|---|
+| 0.25 | 0.6; 10.0 | 0.6; 0.9 | 25.1 | 21.2 | 0.03; 0.04 |
+| 0.5 | 3.5; 12.9 | 0.7; 2.2 | 34.8 | 27.9 | 0.8; 0.3 |
+| 0.75 | not run | 2.3; 9.6 | | 34.7 | 2.6 |
+
+So 2 s and 10 s hold at load 0.5 on this machine, and **load 1 is not shown**: with nobody staying online it gave 8.8 and 34 s, at 2.9 ms a return, and the devices were short of processors.
+
+| Fault, at load 0.5 with nobody staying online | To current: before | After | Stored, p99: before | After | Dials: before | After |
+|---|---|---|--:|--:|--:|--:|
+| Slow disk | 4.0; 11.9 | 1.0; 3.1 | 16.1 | 13.5 | 1.5 | 0.6 |
+| Full disk for 20 s | 10.9; 37 | 3.5; 21 | 34 | 32 | 4.9 | 3.3 |
+| Lost tickets | not run | 29; over 40 | | 38 | | 4.8 |
+
+A cold restart at load 0.25, with those who stay online, gave 9.6 and 35 s. **The targets for a slow disk and for lost tickets are missed.** No run had a wrong answer.
 
 ## What failed
 
@@ -43,12 +62,14 @@ RESULTS
 |---|---|
 | [Searching every rank only if fewer than two have answered](../lab/trials/search-only-if-too-few-answer.patch) | 0.2 reads fewer, and twice the connections: 4.7 and 4.9 ms, with p99s of 3.2 and 4.2 s. Stand-ins came at 25 s instead |
 | [Sending from a second core](../lab/trials/send-from-a-second-core.patch) while the reader is behind | `mailload`'s empty reads on two cores: 43,500, 29,100 and 17,200 a second, against 36,200, 31,500 and 27,400, alternately. Its load had only two cores too, so this shows no gain and may hide one |
+| [Hanging up 1 s after a dial that was only for a ticket](../lab/trials/hang-up-after-a-ticket.patch) | with every ticket lost, a p99 of 32 s against 29, and connections at their limit in both. One run each. The cold restart above had it |
 | Writing to the outer mailboxes after 15 minutes, not 55 | the one script that we tried passed without it too, and it adds six check-ins to such an edit |
 
 ## What is left
 
-- **The target of 1.5 ms is missed.** Halving the last row for the slow machine gives about 2.4, against a floor of 0.6. Compaction is 15% of that, sending 13%, signatures 13%, the store's reads 7% and its log 7%.
+- **The target of 1.5 ms is missed.** A return takes 4.5 to 4.9 ms here at load 0.5, and perhaps half that on a quiet machine, against a floor of 0.6. Compaction is 15% of that, sending 13%, signatures 13%, the store's reads 7% and its log 7%.
   How much of that compaction the filled store had left to do was not measured.
 - **A mailbox still does not fill two cores.** One goroutine reads, and sends under the booth's lock. The rig needs eight cores to load two.
-- **An edit that a device brings is stored late** when the mailbox is slow. The muster, and then the wait for absent peers, each grow with the round trip, and nothing is deposited before both end.
+- **An edit that a device brings is stored late:** after 13.5 s at p99 with or without a slow disk, and after 4 s on the virtual clock with no loss. It was not traced.
+  By a reading, the muster and then the wait for absent peers each grow with the round trip, and nothing is deposited before both end.
 - **A lost ticket key** brings a handshake for each of 500,000 leases, which is minutes of two cores. Those of devices that only stand by should wait for those that return.

@@ -34,8 +34,6 @@ type connection struct {
 	conn     stage
 	byConn   bool // no request goes by datagram until a connection has fallen idle, or none can be made
 	summoned bool // one is worth a dial, but the line stays up without
-	// onlyForTicket says that it was made since the last was refused, and has carried nothing that a datagram could not.
-	onlyForTicket bool
 	// The latest dial has said that it can wait, and the server's machine has taken it.
 	canWait, reached bool
 	lingers          uint8
@@ -161,7 +159,7 @@ func (c *Courier) Opened(path wire.Path, trip time.Duration) {
 		l.lingers = 0
 	}
 	l.conn, l.owed, l.trip, l.usedAt, l.hungUpAt, l.summoned = opening, 0, trip, c.now, 0, false
-	if l.onlyForTicket = l.refused; !l.open {
+	if !l.open {
 		if l.flight != nil && !l.flight.test {
 			l.flight = nil
 		}
@@ -210,9 +208,6 @@ func (c *Courier) Welcomed(path wire.Path, welcome *wire.Welcome, ticket *datagr
 	crowded := l.pass != nil && c.atHome(l) && l.trip > 2*l.patience()
 	if ticket != nil && c.passes != nil && l.Use < Plain {
 		c.takeTicket(l, ticket)
-	}
-	if l.onlyForTicket && ticket != nil {
-		l.usedAt -= linger - lingerForTicket
 	}
 	if p := l.pass; p != nil {
 		if tried := !l.indirect || l.timeouts > 0; l.overdue && !crowded && tried || l.refused && ticket == nil || l.unreachable {
@@ -270,7 +265,7 @@ func (c *Courier) noteCarried(l *line, message wire.Message) {
 		needed = size > datagram.MaxRequest*3/4
 	}
 	if needed {
-		l.usedAt, l.onlyForTicket = c.now, false
+		l.usedAt = c.now
 	}
 }
 

@@ -197,19 +197,6 @@ func TestATicketThatTheServerCannotReadCostsAHandshakeOnce(t *testing.T) {
 	r.current(trip)
 }
 
-func TestAConnectionForATicketAloneIsSoonGivenUp(t *testing.T) {
-	r := newRig(t, 1, 0)
-	s := r.servers[0]
-	s.SetKeys(map[datagram.Day]datagram.Key{0: {2}}, 0)
-	r.start(0)
-	r.current(4 * trip)
-	r.pass(3 * time.Second)
-	r.expect(s.leased && !s.joined, "it still takes up a connection")
-	r.deposit(s)
-	r.current(time.Second)
-	r.expectDials(1)
-}
-
 func TestTicketsAreRenewedAndForgotten(t *testing.T) {
 	for name, end := range map[string]func(*rig){
 		"old":       func(r *rig) { r.kept.All[0].RenewAt = r.wall().Unix() },

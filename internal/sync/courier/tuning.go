@@ -79,8 +79,6 @@ const (
 	// A connection is given up after it has been idle for linger. That doubles, up to longestLinger, whenever
 	// datagrams get no answer or the connection is needed again within regretFor.
 	linger, longestLinger, regretFor = 10 * time.Second, time.Hour, time.Minute
-	// One that was made only for a ticket has lingerForTicket. A server that has lost their key gets one from every device, and would soon be full.
-	lingerForTicket = time.Second
 
 	longestWake = time.Hour
 )
