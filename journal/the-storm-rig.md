@@ -29,7 +29,7 @@ The light vaults are given the ranks that the real ones had, or chance alone wou
 |---|---|---|---|---|---|
 | -10 to +2% | -3 to +1% | 0 to +6% | -3 to +2% | -4 to +6% | -5 to -1% |
 
-Those were before [returns were made cheaper](less-for-each-return.md). Since then the worst of six runs was 10% off. Three other seeds were within 12% in one run each. The test has idle servers, so it does not show that the two behave alike under overload. There both run the same courier, which makes the retries and dials.
+Those were before [returns were made cheaper](less-for-each-return.md). Since then the worst of six runs was 13% off, so the test now sums two. Three other seeds were within 12% in one run each. The test has idle servers, so it does not show that the two behave alike under overload. There both run the same courier, which makes the retries and dials.
 
 **Wrong guesses.** Light devices seemed to make a fifth fewer datagrams, and we looked for messages that the script lacked. The test's outage was too short: servers were repeating notices to leases from before it.
 And at first no real device mustered, since on a virtual clock the outage ended in the very instant in which the round began. The scheduler now notes that with a flag.

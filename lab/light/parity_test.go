@@ -2,6 +2,7 @@ package light
 
 import (
 	"math"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,7 +16,35 @@ import (
 func TestLightDevicesLoadServersAsRealOnesDo(t *testing.T) {
 	testrun.Long(t)
 	t.Parallel()
-	const tolerance, length = 0.15, 50 * time.Second
+	const tolerance, pairs = 0.15, 2 // Real devices' own traffic varies by 5% from run to run.
+	var mu sync.Mutex
+	var playing sync.WaitGroup
+	want, got := map[string]int{}, map[string]int{}
+	for range pairs {
+		playing.Go(func() {
+			t.Run("", func(t *testing.T) {
+				ofReal, ofLight := playBoth(t)
+				mu.Lock()
+				defer mu.Unlock()
+				for what, n := range ofReal {
+					want[what], got[what] = want[what]+n, got[what]+ofLight[what]
+				}
+			})
+		})
+	}
+	playing.Wait()
+	for _, what := range []string{"mailbox reads", "mailbox check-ins", "mailbox datagrams", "relay datagrams", "handshakes", "bytes"} {
+		off := float64(got[what])/float64(want[what]) - 1
+		if t.Logf("%s: %d real, %d light, %+.0f%%", what, want[what], got[what], 100*off); !(math.Abs(off) <= tolerance) {
+			t.Fail()
+		}
+	}
+}
+
+// playBoth returns what the servers count of each kind of device.
+func playBoth(t *testing.T) (ofReal, ofLight map[string]int) {
+	t.Helper()
+	const length = 50 * time.Second
 	var ranked map[[32]byte][]int
 	traffic := func(isReal bool) (counts map[string]int) {
 		synctest.Test(t, func(t *testing.T) {
@@ -37,11 +66,5 @@ func TestLightDevicesLoadServersAsRealOnesDo(t *testing.T) {
 		})
 		return counts
 	}
-	want, got := traffic(true), traffic(false)
-	for _, what := range []string{"mailbox reads", "mailbox check-ins", "mailbox datagrams", "relay datagrams", "handshakes", "bytes"} {
-		off := float64(got[what])/float64(want[what]) - 1
-		if t.Logf("%s: %d real, %d light, %+.0f%%", what, want[what], got[what], 100*off); !(math.Abs(off) <= tolerance) {
-			t.Fail()
-		}
-	}
+	return traffic(true), traffic(false)
 }

@@ -37,12 +37,8 @@ type route struct {
 }
 
 func (p *path) connect() {
-	r := &route{path: p}
-	if p.route = r; p.failing && p.since == p.device.roundAt { // It has been redialling throughout the outage.
-		r.after(p.device.crowd.upTo(paths.AfterNetworkChange), r.dial)
-	} else {
-		r.dial()
-	}
+	p.route = &route{path: p}
+	p.route.dial()
 }
 
 func (p *path) hangUp() {
