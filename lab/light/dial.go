@@ -206,7 +206,8 @@ func (d *device) choosePaths() {
 	choices, reach := conditions.ChooseCurrent(nil, d.vault.relays, d.vault.mailboxes)
 	choices = slices.DeleteFunc(choices, func(c routes.Choice) bool {
 		p := &d.paths[c.Route]
-		early := p.Role == wire.Mailbox && (p.open && p.leased && (p.answered || d.hunt.Deadline() != 0) || d.hunt.Opens(c.Rank))
+		hunted := d.hunt.Opens(c.Rank) && d.anyPeer(func(p *peer) bool { return !isHere(p) })
+		early := p.Role == wire.Mailbox && (p.open && p.leased && (p.answered || d.hunt.Deadline() != 0) || hunted)
 		return c.Standby && !d.standingBy && !early
 	})
 	if reach != d.reach && (d.muster == nil || d.ramp.Over()) {

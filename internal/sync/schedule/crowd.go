@@ -73,7 +73,8 @@ func (dl *dialler) reviewHunt() {
 // Closing that would throw its first answer away, and it would be read again later. But one that is still silent when the hunt is over
 // is probably overloaded, and would soon be dialled.
 func (dl *dialler) standsByEarly(l *link.Link, rank int) bool {
-	return l.Role == wire.Mailbox && (l.Box != nil && l.Leased && (l.Box.Answered() || dl.hunt.Deadline() != 0) || dl.hunt.Opens(rank))
+	hunted := dl.hunt.Opens(rank) && dl.s.peers.Any(func(p *peer.Peer) bool { return !peer.IsHere(p) })
+	return l.Role == wire.Mailbox && (l.Box != nil && l.Leased && (l.Box.Answered() || dl.hunt.Deadline() != 0) || hunted)
 }
 
 func (dl *dialler) rampFacts() ramp.Facts {
