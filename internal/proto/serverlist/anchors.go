@@ -14,8 +14,8 @@ import (
 const (
 	// AnchorGroups is three, since an author and a reader who each do without one must still share one.
 	AnchorGroups = 3
-	// maxAnchors bounds the mailboxes that are anchors, or have been.
-	maxAnchors = 256
+	// MaxAnchors bounds the mailboxes that are anchors, or have been.
+	MaxAnchors = 256
 )
 
 // Anchor says in which group a mailbox is an anchor, from one serial and, unless To is 0, until before another.

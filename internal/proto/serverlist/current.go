@@ -78,8 +78,8 @@ func parseCurrent(text source) (*List, error) {
 	if len(l.Relays)+len(l.Mailboxes) > MaxServers {
 		return nil, fmt.Errorf("more than %d servers", MaxServers)
 	}
-	if n := l.CountAnchors(); n[0]+n[1]+n[2]+n[3] > maxAnchors {
-		return nil, fmt.Errorf("more than %d anchors, past and present", maxAnchors)
+	if n := l.CountAnchors(); n[0]+n[1]+n[2]+n[3] > MaxAnchors {
+		return nil, fmt.Errorf("more than %d anchors, past and present", MaxAnchors)
 	}
 	if l.URL != "" && !validURL(l.URL, !l.HasToken()) {
 		o.fail(fmt.Errorf("%w; http:// will do if no server has a token", errURL), "url")

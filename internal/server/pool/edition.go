@@ -68,6 +68,9 @@ func (p *Pool) Draft(last *serverlist.List, now time.Time) *serverlist.List {
 			add(next, role, e)
 		}
 	}
+	p.keepAnchors(last, next, now)
+	p.nameAnchors(next, now)
+	p.reserveForAnchors(next)
 	return next
 }
 

@@ -20,6 +20,8 @@ const (
 	maxStrangers = 8
 	// maxText keeps the servers' addresses and keys within what a list may have once it is compressed.
 	maxText = 320 << 10
+	// entrySize and vouchSize are what an entry without its addresses, and a vouch, come to at most when compressed.
+	entrySize, vouchSize = 64, 72
 	// maxConvicted bounds the keys that are remembered, since a liar can make any number.
 	maxConvicted = 4096
 )
@@ -50,6 +52,8 @@ type Pool struct {
 
 	charter *serverlist.List
 	banned  []wire.Key
+
+	reservedEntries, reservedText int
 }
 
 // SetCharter gives the pool the publisher's word, before any other call. Only that list's heading is used.
@@ -155,9 +159,9 @@ func (p *Pool) Admit(r Registration, probed *Report, now time.Time) error {
 
 // textSize is no less than what a member adds to a compressed list.
 func (m *Member) textSize() int {
-	size := 64
+	size := entrySize
 	if m.Vouched {
-		size += 72 + len(m.Operator)
+		size += vouchSize + len(m.Operator)
 	}
 	for _, addr := range m.Addrs {
 		size += len(addr)
@@ -166,7 +170,7 @@ func (m *Member) textSize() int {
 }
 
 func (p *Pool) roomFor(next *Member) error {
-	entries, text := len(next.Roles), next.textSize()
+	entries, text := p.reservedEntries+len(next.Roles), p.reservedText+next.textSize()
 	listed, serving := map[wire.Role]int{}, map[wire.Role]int{}
 	for _, m := range p.Members {
 		if m.Key == next.Key {

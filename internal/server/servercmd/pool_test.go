@@ -248,9 +248,22 @@ func TestAKilledKeeperKeepsItsHistory(t *testing.T) {
 		t.Error("it serves an edition that it could not store")
 	}
 	next.Dir = dir
+	backup := must(os.ReadFile(filepath.Join(dir, historyFile)))
 	must(0, next.publish())
 	if after := next.served.Load().list; after.MayFollow(before) != nil || after.Serial <= before.Serial || !slices.Equal(after.Mailboxes, before.Mailboxes) {
 		t.Errorf("after %s comes %s", before.Marshal(), after.Marshal())
+	}
+	unlock()
+
+	// A history from a backup goes on from a server's copy of the list.
+	latest := next.served.Load()
+	must(0, os.WriteFile(filepath.Join(dir, historyFile), backup, 0o600))
+	must(0, os.WriteFile(filepath.Join(dir, "edition.json"), latest.text, 0o600))
+	next = &keeper{PoolOptions: next.PoolOptions, metrics: next.metrics}
+	next.ProbeEvery = time.Hour // so that the list changes
+	unlock = must(next.open(&net.TCPAddr{}))
+	if must(0, next.publish()); next.served.Load().list.MayFollow(latest.list) != nil {
+		t.Errorf("after %s comes %s", latest.text, next.served.Load().text)
 	}
 	unlock()
 	must(0, os.Remove(filepath.Join(dir, historyFile)))

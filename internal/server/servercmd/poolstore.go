@@ -16,6 +16,7 @@ import (
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server"
+	"keystead.example/keystead/internal/server/listcopy"
 	"keystead.example/keystead/internal/server/pool"
 )
 
@@ -53,7 +54,7 @@ func (k *keeper) open(listening net.Addr) (unlock func(), err error) {
 		return nil, fmt.Errorf("a keeper is running already in %s", k.Dir)
 	}
 	unlock = func() { _ = lock.Close() }
-	for _, step := range []func() error{k.readHistory, func() error { return k.foundCharter(listening) }, k.readOrders} {
+	for _, step := range []func() error{k.readHistory, k.catchUp, func() error { return k.foundCharter(listening) }, k.readOrders} {
 		if err := step(); err != nil {
 			unlock()
 			return nil, err
@@ -83,6 +84,28 @@ func (k *keeper) readHistory() error {
 	}
 	k.key, err = server.LoadKey(k.Dir)
 	return err
+}
+
+// catchUp goes on from an edition that a person has put in the folder, if it is later than the history's.
+// A history from a backup would otherwise forget anchors, by which devices on those editions are found.
+func (k *keeper) catchUp() error {
+	data, err := readList(k.file(listcopy.File))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	var list *serverlist.List
+	if err == nil {
+		list, err = serverlist.Parse(data)
+	}
+	if err == nil {
+		err = list.MayReplace(k.signed)
+	}
+	if err == nil && list.Signed() {
+		k.signed = list
+	} else if err != nil && !errors.Is(err, serverlist.ErrOlder) {
+		return fmt.Errorf("%s: %w", k.file(listcopy.File), err)
+	}
+	return nil
 }
 
 // foundCharter makes the publisher's key and the first charter, unless there is one.
