@@ -11,6 +11,9 @@ const (
 	// At each heartbeat an idle device tests its connections, so that within 30 s
 	// it replaces those that a NAT has forgotten.
 	heartbeat = 25 * time.Second
+	// While it has leases, which bring news meanwhile, it does so behindAsks after it has asked those, so that a radio wakes once.
+	// That lets the calls of the same step be written first. journal/one-burst-for-each-keep-alive.md has the figures.
+	behindAsks = 20 * time.Millisecond
 	// beatBytes is what the idle budget leaves for each heartbeat. The others are what keeps one path tested, both ways over IPv4.
 	beatBytes                                  = 1120
 	askBytes, callBytes, nudgeBytes, pingBytes = 100, 160, 104, 204
@@ -22,11 +25,22 @@ const (
 	pingEvery = 20 * time.Minute
 )
 
+// followBeat follows the courier's Flush. It needs m.mu.
+func (m *Manager) followBeat() {
+	if m.courier.TakeBeat() {
+		m.heartbeat.Reset(behindAsks)
+	}
+}
+
 // beat tests the connections that get no regular Pings or calls. If the budget is short, those go first that have gone untested longest.
 func (m *Manager) beat() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.closed {
+		return
+	}
+	if wait, beats := m.courier.NextBeat(); beats && heartbeat+wait <= callGap {
+		m.heartbeat.Reset(wait + behindAsks)
 		return
 	}
 	m.heartbeat.Reset(heartbeat)
@@ -44,6 +58,7 @@ func (m *Manager) beat() {
 		called := s.calling() > 0
 		if called {
 			room -= callBytes
+			s.testCall()
 		}
 		return called
 	})

@@ -99,6 +99,7 @@ func (m *Manager) step(own *line) {
 	}
 	m.lendMailbox(m.relaysLent == 0)
 	m.timer.Reset(wake)
+	m.followBeat()
 	m.saveTicketsSoon()
 	m.changed.Broadcast()
 }

@@ -318,6 +318,13 @@ func (s *session) calling() time.Duration {
 	return callGap - time.Since(s.written)
 }
 
+// testCall sends now the Ping that would soon follow a call, where no acknowledgement can show that it has arrived.
+func (s *session) testCall() {
+	if s.conn.Proxied || s.conn.Progress().Acked == 0 {
+		s.probe()
+	}
+}
+
 // lastTested is zero if the server is owed a Ping, however much has been heard from it.
 func (s *session) lastTested() time.Time {
 	s.mu.Lock()

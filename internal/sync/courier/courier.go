@@ -116,8 +116,7 @@ type Courier struct {
 	movedAt     time.Duration // when a piece of any answer last came
 	// lag is how late a Flush ran, at laggedAt. Answers wait as long for the same processor.
 	lag, laggedAt time.Duration
-	// When all leases were last asked, and when a token last brought that about.
-	beatAt, calledAt time.Duration
+	rhythm
 	window
 }
 
@@ -125,7 +124,7 @@ type Courier struct {
 func New(world *World, passes *Passes, network Network) *Courier {
 	c := &Courier{world: world, passes: passes, network: network, window: window{size: firstWindow}}
 	c.tick()
-	c.beatAt = c.now
+	c.phase, c.nextBeat = c.now, c.now+askEvery
 	return c
 }
 
@@ -295,6 +294,9 @@ func (c *Courier) due(at time.Duration) bool {
 }
 
 func (c *Courier) do(l *line, a Action) {
+	if a.Verb == Receive && isToken(a.Message) {
+		c.overhear()
+	}
 	if a.Path = l.Path; l.Use != Gateway || a.Verb < Opening {
 		c.out = append(c.out, a)
 	}

@@ -28,29 +28,6 @@ func (w *watch) askBy(at time.Duration) {
 	}
 }
 
-// beat asks all leases in one burst, so that a radio wakes once.
-func (c *Courier) beat() {
-	if !slices.ContainsFunc(c.lines, func(l *line) bool { return l.lease != nil }) {
-		c.beatAt = c.now
-		return
-	}
-	calls := func(l *line) bool { return l.lease != nil && slices.ContainsFunc(l.queue, isToken) }
-	if c.now-c.calledAt > askEvery-freshFor && slices.ContainsFunc(c.lines, calls) {
-		c.calledAt = c.now
-	} else if !c.due(c.beatAt + askEvery) {
-		return
-	}
-	c.beatAt = c.now
-	c.due(c.beatAt + askEvery)
-	c.spread()
-	for _, l := range c.lines {
-		if l.lease != nil && c.now-l.heardAt > freshFor {
-			l.askBy(c.now + gather) // Its own token may be about to come.
-			l.summoned = l.summoned || !c.valid(l.pass)
-		}
-	}
-}
-
 // tendLease sends the asks that are due. They wait for a flight, which will replace the lease.
 func (c *Courier) tendLease(l *line) {
 	if l.lease == nil || l.flight != nil && !l.flight.leased {

@@ -82,6 +82,9 @@ func (p *Pace) Rate() int { return p.rate }
 // Trip returns the least time that a range has taken.
 func (p *Pace) Trip() time.Duration { return p.least }
 
+// Distance returns the round trip of a small message to the source, or 0 if that is not known.
+func (p *Pace) Distance() time.Duration { return min(p.network, p.least) }
+
 // MeasuredAt returns when a range was last answered.
 func (p *Pace) MeasuredAt() time.Duration { return p.measuredAt }
 

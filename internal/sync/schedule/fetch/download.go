@@ -37,6 +37,7 @@ type Downloader struct {
 	arrived      []arrival
 	KeepAt       time.Duration
 	trials       clock.Retry
+	scouting     scouting
 	stalledSince time.Duration // when the request left that was last given up
 	// beforeTrial is the source that gave way to a trial, and goes on if that fails.
 	beforeTrial [link.Lanes]*peer.Source
@@ -206,7 +207,7 @@ func (dn *Downloader) Download() {
 		dn.reviewDue = true // A refusal can release a lane before the next call.
 		return
 	}
-	dn.trials = clock.Retry{}
+	dn.trials, dn.scouting = clock.Retry{}, scouting{}
 	if len(dn.arrived) > 0 {
 		dn.clock.Sooner(&dn.KeepAt, 0)
 	} else if dn.partials != nil && !behind && len(dn.replica.Stock.MissingChunks()) == 0 {
@@ -455,9 +456,13 @@ func (dn *Downloader) askRange(src *peer.Source, kind int, r gauge.Span) {
 		dn.links.Send(src.Link, src.Offer(kind).Fetch(r.ID, r.Offset, r.End-r.Offset))
 		return
 	}
+	dn.askPeer(src, dn.address(src, kind), r)
+}
+
+func (dn *Downloader) askPeer(src *peer.Source, to link.Contact, r gauge.Span) {
 	src.Pace.Reached(cmp.Or(src.Peer.Trip.Least(dn.clock.Now), dn.links.PeerTrip.Least(dn.clock.Now)))
 	request := format.Range{ID: r.ID, Offset: uint32(r.Offset), Length: uint32(r.End - r.Offset), Rate: uint32(min(src.Peer.Rate(), math.MaxInt32))}
 	request.Brief = !src.Peer.MetQueue()
 	request.Idle = dn.clock.Within(src.Peer.IdleAt, tuning.LiveFor)
-	dn.links.SendTo(dn.address(src, kind), dn.x.RangeRequest(src.Peer.Known, request))
+	dn.links.SendTo(to, dn.x.RangeRequest(src.Peer.Known, request))
 }

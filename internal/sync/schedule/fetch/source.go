@@ -296,9 +296,9 @@ func (dn *Downloader) considerOthers(kind int) {
 	if untried < 0 {
 		untried = slices.IndexFunc(others, func(src *peer.Source) bool { return src.Pace.Rate() == 0 })
 	}
-	if quickest.Pace.Rate() > current.Pace.Rate()*3/2 {
+	if muchQuicker(quickest.Pace.Rate(), current.Pace.Rate()) {
 		l.next = quickest
 	} else if untried >= 0 {
-		l.next = others[untried]
+		l.next = dn.afterScouting(kind, others[untried], others)
 	}
 }

@@ -77,6 +77,9 @@ func (dn *Downloader) takeLateOffer(p *peer.Peer, m peer.Delivery) {
 // TakePiece takes a range of an item. A small piece overtakes larger ones on its way, so pieces wait here for
 // those that were asked for before them. It reports whether the piece was of use, and so no replay.
 func (dn *Downloader) TakePiece(src *peer.Source, piece *format.Piece, read PageReader) (used bool) {
+	if dn.takeScout(src, piece) {
+		return false
+	}
 	for kind := range link.Lanes {
 		item, offered := src.Offer(kind).Item(piece.ID)
 		if !offered || laneOf(item) != kind {
