@@ -24,6 +24,7 @@ For an hour, from one sample of six minutes each, so that one burst counts as te
   On a virtual network, twelve beats with an edit pending had 24 bursts, and now have 12 or 13.
 - **Kept: a device takes its beat from another's calls.** Of three devices with one away, only one does the calling, and its calls wake the other's radio. Two tokens a beat apart are taken for such calls.
   Without this the listener had 23 bursts in twelve beats. A liar can forge the rhythm, but sets the beat at most once in 25 s, as the device's own calls do.
+  Its asks then come every 26.0 s. With this and the next change, the simulator, which does not count the kernel's tests, shows 207 kB an hour for 203 in [its dearest case](bugs/idle-budget-is-missed-while-a-peer-is-away.md).
 - **Kept: the beat has a phase, which outlasts an outage.** It used to count from the first lease, so a crowd that came back together asked together for ever, and the connections' tests would now have joined in.
   A device returns to its own phase at its second beat. Doing so at the first would add asks just as the servers recover.
 

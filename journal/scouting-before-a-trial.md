@@ -16,7 +16,9 @@ Seconds, for three seeds. Lossy is 2% loss and 60 ms of jitter each way. Reno is
 | 0.7.0 | 31.5, 35.6, 35.6 | 36.3, 37.2, 39.4 | 46.6, 49.8, 55.1 |
 | Stay while it gives 32 KiB a second (an earlier study's, against its own 29.2, 34.4 and 48; not measured again) | 26.8 | 29.6 | 56 |
 | Scouts, the first version | 27.2, 27.2, 27.3 | 28.4, 28.7, 29.6 | 43.3, 46.1, 46.6 |
-| **Scouts, as kept** | FINAL |
+| **Scouts, as kept** | 27.0, 27.1, 27.2 | 28.8, 29.1, 31.3 | 46.6, 49.1, 55.4 |
+
+Reno varies much. Over nine seeds its median was 53.1 s in 0.7.0 (42.7 to 58.5), and is 46.9 (41.1 to 55.4).
 
 A **scout** is one range of 12 KiB, asked for by another path while the transfer goes on. It fits TCP's first window, so its time less the round trip gives that path's speed, as far as the shared links allow.
 Only a path that proves half as quick again gets a trial. Each is scouted once, and again if the transfer slows by a third. The bytes are wasted: 0.4% of this file for each scout.
@@ -40,5 +42,5 @@ Against liars, on a virtual clock: 3 MB at 8 Mbit/s, where the first one or two 
 A scout misjudges a far path, and would cost a dial on a leased one. So those wait for a second for each 4 KiB/s that the transfer gives, up to 30 s, and a plain trial follows if no scout has won.
 A liar thus keeps a file only for about as long as it is generous.
 
-The target was 1.06 times the line's time, and 1.12 when lossy. Both are missed by a few hundredths.
+The target was 1.06 times the line's time, and 1.12 when lossy. Both are missed: the medians are 1.09 and 1.17.
 Scouts are for chunks from one peer, at 24 to 256 KiB a second. A download that a mailbox also offers still has plain trials, and 2 MB take 21.3 s as before, for the line's 16.6.

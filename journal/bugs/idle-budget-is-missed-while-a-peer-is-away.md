@@ -4,8 +4,8 @@ State: open
 
 **Found by** the simulator, when [the outer mailboxes](../reach.md#what-it-costs) were measured. Nothing is lost or late.
 
-**How it shows.** The budget is 180 kB an hour. By datagram, with five relays and fourteen mailboxes, a device spends 191 while its only peer is away.
-With one peer online and another in a drawer it spends 203. With six mailboxes those are 184 and 193. The figures are the simulator's estimates, for one seed.
+**How it shows.** The budget is 180 kB an hour. By datagram, with five relays and fourteen mailboxes, a device spends 193 while its only peer is away.
+With one peer online and another in a drawer it spends 207. With six mailboxes those are 185 and 196. The figures are the simulator's estimates, for one seed.
 The real programs gave 178, and 186 in two windows of six.
 
 **Cause.** Nine leases are renewed, and the absent peer is called on two relays, each every 26 s. Visits to the outer mailboxes add 7 to 10 kB.
