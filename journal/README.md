@@ -20,6 +20,7 @@ To understand today's design, start with these:
 | | [what-an-edit-has-seen](what-an-edit-has-seen.md) | why a purge ends only what it names, and housekeeping is no edit |
 | | [refusing-crossings](refusing-crossings.md) | two waits, and no acceptance of a held purge |
 | | [causes-of-rejected-scripts](causes-of-rejected-scripts.md) | why a purge waits for another device's, and what the model still rejects |
+| | [reserves-only-join-the-history](reserves-only-join-the-history.md) | why a restore that crosses a purge comes back empty |
 | | [no-clock-excuses-anything](no-clock-excuses-anything.md) | six guards that asked a clock, and what each costs without one |
 | | [old-values](old-values.md), [regaining-old-values](regaining-old-values.md) | keeping every earlier value, also those that a checkpoint left out |
 | | [exact-history](exact-history.md) ‡ | erasing old revisions and still knowing which they were |
@@ -45,6 +46,7 @@ To understand today's design, start with these:
 | | [a-slot-is-left-only-when-all-is-kept](a-slot-is-left-only-when-all-is-kept.md) | what a restored device does with the edits in its own mailbox slots |
 | | [a-restore-needs-no-new-keys](a-restore-needs-no-new-keys.md) | why a restore is cured by syncing and an acknowledgement |
 | | [silence-means-no](silence-means-no.md) | who may answer for the owner |
+| | [a-browsers-word](a-browsers-word.md) | what a device in a browser counts for |
 | | [word-of-a-removal](word-of-a-removal.md) | getting a removal to every device, on every path |
 | | [version-gate](version-gate.md) | why releases do not sync with each other |
 | | [thousands-of-devices](thousands-of-devices.md) | keeping messages small as devices come and go |
@@ -70,13 +72,17 @@ To understand today's design, start with these:
 | | [push](push.md) | waking a sleeping phone |
 | | [roundups](roundups.md), [chatter](chatter.md) | **replaced** by exchange: who told whom after an edit in version 1 |
 | Networks | [direct-links](direct-links.md) | finding a peer, and when to link |
+| | [changing-networks](changing-networks.md) | a new address, and waking from sleep |
+| | [gateways](gateways.md) | relays that carry datagrams and connections for devices with no UDP |
 | | [datagrams](datagrams.md), [datagrams-on-the-device](datagrams-on-the-device.md) | sealed datagrams, tickets and leases, and the transports that lost |
 | | [liveness](liveness.md), [idle-behind-proxies](idle-behind-proxies.md) | noticing dead connections cheaply |
 | | [datagram-watching](datagram-watching.md) | **replaced** by datagrams: watching a mailbox over TCP or by UDP |
 | | [wake-bytes](wake-bytes.md) † | the bytes of a connection |
 | Servers | [server-protocol-2](server-protocol-2.md) | reads, ranges and slow links |
 | | [server-lists](server-lists.md) | lists that vaults follow |
-| | [the-server-list](the-server-list.md) | the design of the list's next version: weights, vouching, anchors and differences. It is not built |
+| | [the-server-list](the-server-list.md) | the list's version 3: weights, vouching, anchors and differences. It is not built |
+| | [one-port](one-port.md) | relay, mailbox and browsers on one port; certificates, proxies and small hosts |
+| | [a-server-at-home](a-server-at-home.md) | a daemon that runs its vault's own server |
 | | [relay-event-loop](relay-event-loop.md) | goroutines or epoll |
 | | [mailbox-store](mailbox-store.md), [mailbox-tail](mailbox-tail.md), [mailbox-signatures](mailbox-signatures.md) | the mailbox's commit, compaction and signing |
 | | [damaged-mailboxes](damaged-mailboxes.md) | healing after damage |
@@ -92,6 +98,7 @@ To understand today's design, start with these:
 | | [stranded-edits](stranded-edits.md) | what an edit above lost history counts for |
 | | [tail-on-slow-disks](tail-on-slow-disks.md) | whether the write-ahead tail earns its place |
 | | [large-vaults](large-vaults.md) | keeping work that grows with the vault out of an edit's way |
+| | [listing-and-filling](listing-and-filling.md) | listing 30,000 records, and merging only one site |
 | Programs | [replica](replica.md) | splitting what is accepted from when it is sent |
 | | [one-account-of-doubt](one-account-of-doubt.md) | one list of what a device lacks, for every client |
 | | [what-a-follower-brings](what-a-follower-brings.md) | one rule for the values that a move left behind |
@@ -107,6 +114,9 @@ To understand today's design, start with these:
 | | [daemon](daemon.md) | sharing one vault between commands |
 | | [operations](operations.md) | one table of operations for every client |
 | | [page](page.md) | the local page |
+| | [page-on-a-phone](page-on-a-phone.md) | its layout for a thumb, kinds of record, and Back |
+| | [the-web-app](the-web-app.md) | a device in a browser, and who serves its code |
+| | [autofill-copy](autofill-copy.md) | a KDBX file for a phone's app that fills |
 | | [the-page-in-two-browsers](the-page-in-two-browsers.md) | testing the page in Chromium too |
 | | [browser](browser.md), [site-matching](site-matching.md) | filling in a browser, and which site gets a login |
 | | [passkeys](passkeys.md) | signing in without a password, through the browser's host |
@@ -122,11 +132,14 @@ To understand today's design, start with these:
 | | [simulating-agreement](simulating-agreement.md) | holding erasing and cuts to their rules |
 | | [lab-fleet](lab-fleet.md), [checker](checker.md), [fleet-runs](fleet-runs.md) | running real devices by the thousand, and judging them |
 | | [light-devices](light-devices.md), [full-size-runs](full-size-runs.md) | the events at production size, and every large run with datagrams |
+| | [the-storm-rig](the-storm-rig.md) | light devices that behave as real ones, and one mailbox's knee |
+| | [the-link-benchmark](the-link-benchmark.md) | a phone behind real TCP, with realistic records and git |
 | | [storm-on-a-network](storm-on-a-network.md) | 600,000 devices, and 20,000 real ones, on many machines |
 | | [which-forgeries-arrive](which-forgeries-arrive.md) | owing a log entry for each forgery that a device takes |
 | | [final-seeds](final-seeds.md), [final-checks](final-checks.md) | the seeds, cases, power cuts and fuzzers of 0.6.0 |
 | | [limits](limits.md) | each limit and each attacker, with the argument |
 | | [promises](promises.md) | checking the manual's promises from outside |
+| | [the-manuals-promises](the-manuals-promises.md) | where the manual of 0.6.0 contradicted itself |
 | | [changed-tests](changed-tests.md) | the second check of each test that was changed |
 | Readings by models | [reading-version-2](reading-version-2.md) | the proofs, formats and cryptography of version 2 |
 | | [review](review.md) † | the protocol code of version 1 |

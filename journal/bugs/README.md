@@ -20,21 +20,14 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A removed device's late edit can still apply, and is then in doubt](a-late-edit-can-still-apply.md)
 - [Damage to both copies of an act or a seal cost more than was in them](a-lost-sector-can-cost-a-sole-device-more.md)
 - [After some 60 renewals, a newcomer is not told that it is suspended](a-newcomer-beyond-the-welcome-is-not-told.md)
-- [A purge by release 0.6.0 erased old values that it had never seen](a-purge-by-a-clock-erases-what-it-never-saw.md)
-- [A restored folder that is removed and paired again does not read its old slot](a-rejoined-folder-does-not-read-its-old-slot.md)
 - [A shed dial makes an edit late](a-shed-dial-makes-an-edit-late.md)
 - [A removed device under new keys can fail a newcomer's `sync` for a week](a-thief-poses-as-a-stranger.md)
 - [A thief can use up a vault's identities](a-thief-uses-up-the-identities.md)
-- [A disk that goes back to 0.7.0 writes over what 0.8.0 had left in its slot](an-earlier-release-overwrites-a-left-edit.md)
+- [A thief's word in an earlier store passes a stranger's slot off as the folder's own](an-earlier-store-claims-anothers-link-key.md)
 - [An edit can expire early behind a large backlog](an-edit-expires-early-behind-a-large-backlog.md)
 - [An edit takes up to two hours if only the outer mailboxes deliver](an-edit-is-late-through-the-outer-mailboxes.md)
-- [After `purge --history`, an import cannot tell a purged password from a new one](an-import-cannot-tell-a-purged-password-from-a-new-one.md)
-- [An import on a device that has not synced brings a deleted login back](an-import-made-apart-revives-a-deleted-login.md)
 - [An idle device spends more than its budget while a peer is away](idle-budget-is-missed-while-a-peer-is-away.md)
-- [If two devices import different exports while apart, the older password can be shown](imports-made-apart-show-the-older-password.md)
 - [Left edits are missing, with the doubt `no-key`, after both devices are put back](left-edits-stay-without-a-key-after-restores.md)
-- [Mailboxes are back late after an outage](mailboxes-are-back-late-after-an-outage.md)
-- [A new machine whose sponsor is removed doubts a sleeping peer](new-machines-doubt-a-sleeper.md)
 - [One address can use up a month's traffic, and could fill a small disk](one-address-uses-up-a-month-or-a-small-disk.md)
 - [Rare scripts that the model rejects](rare-scripts-that-the-model-rejects.md)
 - [Rare failures of the simulator that have no holes](remainders-from-long-sweeps.md)
@@ -42,8 +35,6 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [Small faults that have no test yet](small-faults-with-no-test.md)
 - [Smaller faults of a second import](smaller-faults-of-a-second-import.md)
 - [The ssh-agent cannot read a key in most of OpenSSH's other ciphers](ssh-agent-lacks-some-ciphers.md)
-- [After a move, the old paper key opens `moved-from` and its damaged files](the-old-paper-key-opens-the-vault-that-was-left.md)
-- [Two logins of one path share their fields, if their addresses are in different fields](twins-with-no-address-in-conflict-share-fields.md)
 - [Two tests each failed once on an overloaded machine](two-tests-failed-once-under-load.md)
 - [With fourteen mailboxes and faulty datagrams, a device can pass the idle budget](untraced-chatter-on-fourteen-mailboxes.md)
 - [Scripts in which devices do not settle in time](untraced-scripts-that-do-not-settle.md)
@@ -63,6 +54,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [A throwaway copy of a folder makes an edit count as synced](a-throwaway-copy-acknowledges-an-edit.md)
 - [A whole disk that is put back shows old passwords with no doubt](a-whole-disk-put-back-raises-no-alarm.md)
 - [`add --generate` ignores a password that reaches its stdin after a second](add-generate-misses-late-input.md)
+- [After `purge --history`, an import cannot tell a purged password from a new one](an-import-cannot-tell-a-purged-password-from-a-new-one.md)
 - [A passkey from KeePassXC before 2.7.12 signed in with a changed backup flag](an-imported-passkey-changes-its-backup-flag.md)
 - [Edits far below a cut whose tip is lost are held, though the remover had them](edits-far-below-a-lost-cut-are-held.md)
 - [New keys with no sync suspend the devices that a disk has forgotten](new-keys-with-no-sync-suspend-forgotten-devices.md)
@@ -476,6 +468,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [A cancelled `ReceivePush` returns before it has let go of the folder](a-cancelled-wake-keeps-the-folder.md)
 - [A check-in drops a left edit before it is uploaded again](a-check-in-drops-a-left-edit.md)
 - [A checkpoint changes whether undo deletes a record again](a-checkpoint-changes-whether-undo-deletes-again.md)
+- [A checkpoint put an accepted value back in conflict](a-checkpoint-revives-an-accepted-value.md)
 - [A site that was cleared during a save stalled the vault for a minute, or left every later call in doubt](a-cleared-site-stalls-a-save-for-a-minute.md)
 - [A step of the clock deleted the kept files of a damaged store](a-clock-step-deletes-kept-files.md)
 - [A closed tab came back unlocked](a-closed-tab-comes-back-unlocked.md)
@@ -484,9 +477,11 @@ Each of these has the argument why no program could do better, a second reading 
 - [A copy of a running folder lacked its last saves, and said nothing](a-copy-of-a-running-folder-lacks-saves.md)
 - [After `forks ack`, a copy's new edit can raise no alarm](a-copy-writes-unnoticed-after-an-ack.md)
 - [A clock that was put right gave a server a new month's allowance](a-corrected-clock-renews-the-cap.md)
+- [A crossed restore could list an old password first](a-crossed-restore-lists-an-old-password-first.md)
 - [A restore that crosses an emptied trash loses its old attachments](a-crossed-restore-loses-old-attachments.md)
 - [An edit is 2 to 4 s late if the relays fall silent while a peer's letter is on its way](a-crossing-letter-is-taken-for-an-answer.md)
 - [A download that broke was imported as far as it went](a-cut-download-is-imported.md)
+- [A device that is cut off does not ask the publisher](a-cut-off-device-does-not-ask-the-publisher.md)
 - [Behind a proxy, a daemon did not notice lost connections while a peer was off](a-dead-tunnel-behind-a-proxy-is-not-noticed.md)
 - [A deposit that was shown as expired too soon passed for read](a-deposit-that-expires-early-is-never-read.md)
 - [A device that never goes online raises no `stale`](a-device-that-stays-offline-raises-no-stale.md)
@@ -502,6 +497,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [A folder that has lost its keystore cannot follow a move](a-folder-cannot-follow-without-its-keystore.md)
 - [A folder put back to before it followed a move raised no alarm](a-folder-put-back-to-before-a-move.md)
 - [A follower brings back what was settled before the move](a-follower-brings-back-what-was-settled-before-the-move.md)
+- [A follower did not know a value that a move had given a path](a-follower-does-not-know-a-value-that-a-move-gave-a-path.md)
 - [A follower dropped a password that it had accepted](a-follower-drops-its-accepted-password.md)
 - [A follower leaves behind a save of an equal value](a-follower-leaves-behind-an-equal-value.md)
 - [A follower lost the removal of a field whose history it had purged](a-follower-loses-a-removal-whose-history-it-purged.md)
@@ -524,11 +520,13 @@ Each of these has the argument why no program could do better, a second reading 
 - [A lease on a standby relay loses a peer's calls, and nobody is asked](a-lease-on-standby-loses-calls.md)
 - [A restored device's left backlog counted as read where only its head lay](a-left-backlog-is-lost-behind-six-mailboxes.md)
 - [New keys lose an edit that the old ones had left in the mailboxes](a-left-edit-behind-a-forgotten-removal.md)
+- [A server's line replaces another's in silence](a-line-replaces-anothers-server-in-silence.md)
 - [A locked daemon kept a password from an export](a-locked-daemon-keeps-exported-passwords.md)
 - [A locked daemon kept the paper key after `paper-key check`](a-locked-daemon-keeps-the-paper-key.md)
 - [A locked device believed a removed thief's move](a-locked-device-believes-a-removed-thiefs-move.md)
 - [A locked device does not count the values that a follower brings as held](a-locked-device-misses-values-held-by-a-move.md)
 - [A stolen locked device could apply the edits that a removal holds](a-locked-devices-keep-applies-held-edits.md)
+- [A long import on a phone lost its preview](a-long-import-on-a-phone-lost-its-preview.md)
 - [`attachment rm` ended the doubt about a lost file only on the device that ran it](a-lost-attachment-was-given-up-on-one-device.md)
 - [A lost idle connection was noticed after 25 s for each that the device had](a-lost-idle-connection-is-noticed-late.md)
 - [One lost page of chunks refused the whole folder](a-lost-page-of-chunks-refuses-the-folder.md)
@@ -559,6 +557,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [A piece of an erased snapshot never reached the attic](a-piece-of-a-forgotten-checkpoint-missed-the-attic.md)
 - [A purge accepted after a move erases an old value that it never saw](a-purge-accepted-after-a-move-erases-an-unseen-old-value.md)
 - [After damage, a purge before the refill reused a revision's number](a-purge-before-the-refill-reused-a-number.md)
+- [A purge by release 0.6.0 erased old values that it had never seen](a-purge-by-a-clock-erases-what-it-never-saw.md)
 - [A purge erased old values that it had never seen](a-purge-erases-old-values-that-it-never-saw.md)
 - [A purge or discard erased what another device's had only hidden](a-purge-erases-what-another-purge-hides.md)
 - [After `purge --history`, a new token took the old one's expiry](a-purge-gives-a-token-the-old-expiry.md)
@@ -574,6 +573,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [A recovery that names no signer took a thief's backup](a-recovery-with-no-signer-takes-any-backup.md)
 - [A device that was refilled kept a false doubt](a-refilled-device-keeps-a-false-doubt.md)
 - [At a very small quota, a deposit that was refused is sent again for ever](a-refused-deposit-is-sent-again-for-ever.md)
+- [A restored folder that is removed and paired again does not read its old slot](a-rejoined-folder-does-not-read-its-old-slot.md)
 - [A finding's `remedy` is not the step that its `next` names](a-remedy-is-not-the-next-step.md)
 - [A removal held its target's stranded edits](a-removal-held-its-targets-stranded-edits.md)
 - [A removal said nothing of what the thief had changed](a-removal-hid-what-the-thief-had-changed.md)
@@ -582,9 +582,11 @@ Each of these has the argument why no program could do better, a second reading 
 - [Removing a stolen device made its remover deaf to its own removal](a-remover-is-deaf-to-its-own-removal.md)
 - [After crossed `servers set`, a renewal changed the list, and `sync` exited 0 without an edit](a-renewal-flips-crossed-lists.md)
 - [A synced password vanished if it was replaced, and its device then removed](a-replaced-held-value-is-listed-nowhere.md)
+- [A restore, a purge of the history and a move drop an old value](a-restore-a-purge-and-a-move-drop-a-value.md)
 - [A restored device writes over the edit that it had left in the mailboxes](a-restored-device-overwrites-its-left-edit.md)
 - [A restored device refused the owner's word](a-restored-device-refuses-the-owners-word.md)
 - [`backup --force` and `export --force` destroy the only fuller file](a-restored-disk-replaces-a-fuller-file.md)
+- [After an outage, a device waited on dead mailboxes while others had its edit](a-return-waits-on-dead-mailboxes.md)
 - [`status` and `export` knew nothing of a rival record](a-rival-passes-status-and-export.md)
 - [After one bad bit was mended, a device accused an honest peer](a-salvage-accuses-an-honest-peer.md)
 - [A salvage hid that the folder had been put back](a-salvage-hides-that-the-folder-was-put-back.md)
@@ -607,6 +609,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [A server's first address that accepts and stays silent costs a whole dial](a-silent-first-address-costs-a-whole-dial.md)
 - [After a silent week, an edit through the outer mailboxes takes six hours](a-silent-week-slows-the-outer-mailboxes.md)
 - [An attachment that is slow to upload is left in one mailbox](a-slow-attachment-is-left-in-one-mailbox.md)
+- [A mailbox's slow disk held edits up behind word, and a full one drew a crowd's dials](a-slow-or-full-disk-feeds-a-crowd.md)
 - [A snapshot of copies erased the old values of their originals](a-snapshot-of-copies-erased-old-values.md)
 - [A device that knew of no peer took one mailbox of three for enough](a-sole-device-reads-one-mailbox.md)
 - [A pairing ends before a slow mailbox has the sponsor's slot](a-sponsor-leaves-before-its-slot-is-written.md)
@@ -624,6 +627,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [A third address got both sites' logins](a-third-address-got-both-sites-logins.md)
 - [A timer's command answered "was this you?"](a-timer-answered-was-this-you.md)
 - [After `undo --paper`, `history` credited every value to the device that ran it](a-value-that-comes-back-loses-its-writer.md)
+- [A void reserve came back with an acceptance or a move](a-void-reserve-comes-back.md)
 - [A removal took peers back to dead servers, in silence](a-voided-list-strands-peers.md)
 - [One wrong length kept a salvage from saying that nothing was missing](a-wrong-key-length-adds-a-note.md)
 - [A wrong length of a spare's key made stray entries](a-wrong-key-length-made-stray-spares.md)
@@ -638,13 +642,17 @@ Each of these has the argument why no program could do better, a second reading 
 - [A sync left an attachment in one mailbox only](an-attachment-is-left-in-one-mailbox.md)
 - [An awaited attachment was called not found](an-awaited-attachment-is-called-not-found.md)
 - [A follower's purge is dropped if the new vault has never had the record](an-earlier-followers-purge-is-dropped.md)
+- [A disk that goes back to 0.7.0 writes over what 0.8.0 had left in its slot](an-earlier-release-overwrites-a-left-edit.md)
+- [A thief's word in an earlier store hid a sleeper's slot](an-earlier-store-hides-a-sleepers-slot.md)
 - [An ended passphrase opened the damaged files](an-ended-passphrase-opened-the-damaged-files.md)
 - [An unlock key that has been ended still opens the vault that a move left](an-ended-unlock-key-opens-the-vault-that-was-left.md)
 - [An expired deposit passed for word of its author](an-expired-deposit-passes-for-word-of-its-author.md)
 - [An idle server shed a lone dial](an-idle-server-sheds-a-lone-dial.md)
 - [An imported login is filled in where the old product would not fill it](an-import-fills-where-the-owner-said-never.md)
+- [An import on a device that has not synced brings a purged login back](an-import-made-apart-revives-a-deleted-login.md)
 - [An import that changed nothing revived a password](an-import-that-changes-nothing-revives-a-password.md)
 - [Some imported passwords are dated by their item's last edit](an-imported-password-is-dated-by-its-items-last-edit.md)
+- [After a purge, an export and an import, a git token takes its predecessor's expiry](an-imported-token-takes-a-purged-ones-expiry.md)
 - [A hash of an imported password outlasted `purge --history`](an-imports-hash-outlasts-a-purged-history.md)
 - [An offer listed a part that never came, and held up the rest for good](an-offer-lists-a-part-that-never-comes.md)
 - [An idle device was not told by relay of a removal that was signed offline](an-offline-removal-is-not-told-by-relay.md)
@@ -726,6 +734,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [Hide counted a value as seen](hide-counts-a-value-as-seen.md)
 - [Import misplaced or misdated passwords](import-misplaces-or-misdates-a-password.md)
 - [Import named a login after its user's mail host](import-names-a-login-after-a-mail-host.md)
+- [If two devices import different exports while apart, the older password can be shown](imports-made-apart-show-the-older-password.md)
 - [`invite` waited for ever if its newcomer died after the welcome](invite-waits-for-a-dead-newcomer.md)
 - [`--json` put plain text in a `.kdbx` file](json-flag-writes-plain-text-to-a-kdbx-file.md)
 - [Mailboxes' heads crowd out the pages that a device is fetching](large-heads-crowd-out-pages.md)
@@ -737,12 +746,14 @@ Each of these has the argument why no program could do better, a second reading 
 - [Six long answers shared a narrow link, and none came whole](long-answers-share-a-narrow-link-and-none-ends.md)
 - [The advice for lost keys went in a circle](lost-keys-advice-goes-in-a-circle.md)
 - [A mailbox did not restart on a full disk](mailbox-does-not-start-on-a-full-disk.md)
+- [Mailboxes are back late after an outage](mailboxes-are-back-late-after-an-outage.md)
 - [Mending a snapshot from its spare stored the plaintext](mending-from-a-spare-stored-plaintext.md)
 - [An app can make a vault whose paper key nobody has seen](mobile-lacks-three-options.md)
 - [Changing `--month-starts` forgot the month's traffic](month-day-forgets-the-traffic.md)
 - [`mv` left a folder whose name begins with a slash](mv-leaves-a-folder-with-a-slash.md)
 - [A nearly full mailbox refused a single password](nearly-full-mailbox-refuses-an-edit.md)
 - [New keys or a newcomer ended the doubt of a sole device that was put back](new-keys-or-a-newcomer-end-a-sole-devices-doubt.md)
+- [A new machine whose sponsor is removed doubted a sleeping peer](new-machines-doubt-a-sleeper.md)
 - [A new server list ended the reading of old keys' slots](new-servers-end-the-reading-of-old-keys-slots.md)
 - [Two devices that share only a standby relay never agree](nobody-calls-on-a-standby-relay.md)
 - [One bad bit refused the whole vault](one-bad-bit-refuses-the-vault.md)
@@ -786,6 +797,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [A mailbox hung at its first write, ran out of files, or emptied a later store; a fetch leaked its socket](servers-start-and-descriptors.md)
 - [A settled address got the other site's one-time code and PIN](settled-address-gets-the-other-sites-values.md)
 - [Short backups passed for whole ones](short-backups-pass-for-whole.md)
+- [Six dead mailboxes cut a vault off for two minutes](six-dead-mailboxes-cut-a-vault-off-for-minutes.md)
 - [An export without an attachment replaced one that had it](skip-missing-replaces-a-whole-export.md)
 - [Slow servers keep a transfer from a relay that is prompt again](slow-liars-keep-a-transfer.md)
 - [A device can go on using spare servers after the usual ones are back](spare-servers-stay-in-use-after-a-return.md)
@@ -813,6 +825,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [The editor hid a conflict, or made a false one](the-editor-hides-or-invents-a-conflict.md)
 - [The lab guessed that a warning of a silent peer had been withdrawn](the-lab-guessed-that-a-warning-was-withdrawn.md)
 - [After a move, the old paper key opened the files of a damaged store](the-old-paper-key-opens-damaged-files.md)
+- [After a move, the old paper key opened `moved-from` and its damaged files](the-old-paper-key-opens-the-vault-that-was-left.md)
 - [The page could not export while an attachment was missing](the-page-cannot-export-without-an-attachment.md)
 - [The page could not save a record with a field named "URL"](the-page-cannot-save-a-field-named-URL.md)
 - [The page copied the password of another record](the-page-copies-another-records-password.md)
@@ -830,12 +843,15 @@ Each of these has the argument why no program could do better, a second reading 
 - [Firefox showed a PDF attachment that was to be saved](the-page-shows-a-pdf-attachment.md)
 - [The page saved a short backup with no warning, during a long fetch](the-pages-backup-is-short-during-a-fetch.md)
 - [The paper key missed a value that a purge took beside a false snapshot](the-paper-key-missed-a-value-beside-a-false-snapshot.md)
+- [The probe passes a mailbox that refuses every deposit](the-probe-passes-a-full-mailbox.md)
 - [The ssh-agent signed with a passkey's private key, and listed one key twice](the-ssh-agent-signs-with-a-passkey.md)
 - [The year benchmark waited for a password that its device could not get](the-year-benchmark-waits-for-a-password-it-cannot-get.md)
 - [A pasted one-time-code key gave wrong codes](totp-misreads-a-pasted-key.md)
 - [Two upgraded devices that took turns each told the owner to upgrade the other](turns-stay-local-only-after-an-upgrade.md)
+- [Two logins of one path share their fields, if their addresses are in different fields](twins-with-no-address-in-conflict-share-fields.md)
 - [One site was offered another's password](two-sites-logins-merge.md)
 - [Two clocks that are equally slow delete the attic at once](two-slow-clocks-end-the-attic.md)
+- [Two updates of one login from the browser conflict with each other](two-updates-from-the-browser-conflict.md)
 - [`undo --device NAME` also reverted the device that replaced it](undo-by-name-reverts-the-replacement-device.md)
 - [`undo --paper` listed a held password as the owner's own](undo-paper-gives-a-thiefs-password-to-the-owner.md)
 - [`undo --paper` split a record whose purge had crossed an acceptance](undo-paper-splits-a-record-with-a-void-copy.md)

@@ -1,6 +1,8 @@
 # A crossed restore could list an old password first
 
-State: fixed. No release had it.
+State: fixed
+
+No release had it.
 
 **Found by** a test that failed in 8 of 60 runs, on a clock that stands still.
 
