@@ -1291,3 +1291,12 @@ This has had no second reader.
 ## The large folder's names
 
 `replicatest.LargeFolder` needs a move that passes one page, and gave its records names of 200 equal letters. Those now compress, so twenty tests stopped at their own check, "the edit fits one page". The names are now 215 characters of hashes. No assertion or limit changed.
+
+## A stored restore that crossed a purge
+
+The story `restore` of release 0.5.0 expected two values in `held`. [They now join the history](reserves-only-join-the-history.md), so it expects the same two there, and nothing held. It has had no second reading.
+
+## A broken line that rested on a bug
+
+`upgraded-with-a-broken-line-asks-the-owner` needs a purge that erases the edit between two values. Its purge had not seen that edit, and erased it only by [a bug](bugs/a-purge-by-a-clock-erases-what-it-never-saw.md).
+With that fixed, the line stayed whole, and all five values were in the history. The purging device now sees the edit first. The expectations are the same, and hold in 12 seeds. It has had no second reading.

@@ -234,13 +234,13 @@ func hint(err error) string {
 	case errors.Is(err, wire.ErrWrongKey):
 		return "the server list is out of date, or another server now has this address"
 	case stage == transport.StageProxy:
-		return "check the proxy, in `keystead config` or else HTTPS_PROXY or ALL_PROXY, and its password, and that it allows connections to this port"
+		return "check the proxy in HTTPS_PROXY or ALL_PROXY and its password, or the one in `keystead config`, and that it allows connections to this port"
 	case dns && transport.IsLocalName(name.Name):
 		return "no machine on the local network answers to this name by mDNS: check that it is on and near, or list its address"
 	case dns:
 		return "the name does not resolve: check this device's DNS, and the address in the server list"
 	case stage == transport.StageTCP:
-		return "the server is down, or this network blocks the port; if the network needs a proxy, run `keystead config set proxy URL`"
+		return "the server is down, or this network blocks the port; if the network needs a proxy, set HTTPS_PROXY, or run `keystead config set proxy URL`, which a daemon follows too"
 	case stage == transport.StageWebSocket:
 		return "sign in to this network if it has a page for that; or check the server's certificate, and that any reverse proxy passes WebSocket upgrades"
 	case stage == transport.StageTLS && hungUp(err):
