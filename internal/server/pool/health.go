@@ -11,8 +11,9 @@ import (
 const (
 	// inARow is how many rounds retire a server, or restore it. One hang does neither.
 	inARow = 3
-	// maxDoubted is how long most servers must fail, while some answer, before the keeper believes it.
-	maxDoubted = 30
+	// The keeper believes that most servers have failed only after maxDoubted rounds in which leastWitnesses networks still answered.
+	// One would not do, since a server beside the keeper answers when their uplink is cut.
+	maxDoubted, leastWitnesses = 30, 3
 	// forgetAfter is how long a server that fails stays listed, and keeps its age.
 	forgetAfter = day
 )
@@ -41,14 +42,15 @@ func NetworkOf(addr netip.Addr) string {
 // Observe takes one round of probes. It reports false if the fault seems to be the keeper's own, and then counts nothing.
 func (p *Pool) Observe(reports map[wire.Key]Report, now time.Time) (believed bool) {
 	var probed []*Member
-	var answered, serving, failing int
+	var serving, failing int
+	witnesses := map[string]bool{}
 	for _, m := range p.Members {
 		r, ok := reports[m.Key]
 		if !ok || !slices.Equal(r.Addrs, m.Addrs) { // It has joined or moved meanwhile.
 			continue
 		}
 		if probed, m.Last = append(probed, m), r; r.Fault == "" {
-			answered++
+			witnesses[r.Network] = true
 		}
 		if m.serves() {
 			if serving++; r.Fault != "" {
@@ -56,13 +58,15 @@ func (p *Pool) Observe(reports map[wire.Key]Report, now time.Time) (believed boo
 			}
 		}
 	}
-	if answered == 0 {
+	if len(witnesses) == 0 {
+		p.Doubted = 0
 		return probed == nil
 	}
-	if p.Doubted++; 2*failing <= serving {
+	mostFail := 2*failing > serving
+	if p.Doubted++; !mostFail || len(witnesses) < leastWitnesses {
 		p.Doubted = 0
 	}
-	believed = p.Doubted == 0 || p.Doubted > maxDoubted
+	believed = !mostFail || p.Doubted > maxDoubted
 	for _, m := range probed {
 		if believed || m.Last.Fault == "" { // A pass is no fault of the keeper's.
 			m.take(m.Last)

@@ -47,7 +47,7 @@ type Member struct {
 type Pool struct {
 	Members   []*Member // oldest first
 	Convicted []wire.Key
-	// Doubted counts the rounds in a row in which most servers failed.
+	// Doubted counts the rounds in a row in which most servers failed, and enough others answered.
 	Doubted int
 
 	charter *serverlist.List

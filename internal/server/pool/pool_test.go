@@ -129,6 +129,10 @@ func TestTheKeepersOwnFaultRetiresNobody(t *testing.T) {
 	relays, mailboxes := w.add(10, wire.Relay, ""), w.add(2, wire.Mailbox, "")
 	w.rounds(3*24*60, slices.Concat(relays, mailboxes)...)
 	w.wantRetiring("with no network")
+	w.rounds(2*24*60, slices.Concat(relays[1:], mailboxes[1:])...)
+	if w.wantRetiring("with only the servers beside it"); len(w.Members) != 12 {
+		t.Fatalf("%d of 12 servers are left", len(w.Members))
+	}
 	w.rounds(maxDoubted, relays[:8]...)
 	w.wantRetiring("with part of one")
 	w.rounds(inARow, relays[:8]...)

@@ -281,7 +281,9 @@ func (o *Options) entry(listening net.Addr, key wire.Key) (wire.Server, error) {
 			return wire.Server{}, err
 		}
 		addr = net.JoinHostPort(host, fmt.Sprint(tcp.Port))
-		o.Logger.Warn("guessing the address that devices should dial; set it with --advertise", "address", addr)
+		if o.Join.Address == "" { // A keeper tells it a better one.
+			o.Logger.Warn("guessing the address that devices should dial; set it with --advertise", "address", addr)
+		}
 	}
 	entry := wire.Server{Addr: addr, Also: also, Key: key, Operator: o.Operator}
 	if o.Certificate.Given() && !entry.HasWebSocket() {
