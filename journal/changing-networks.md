@@ -34,6 +34,11 @@ Seconds: the median, and the worst. The machine was busy, and several runs went 
 - **Not built: a deposit at once, for 0.1 s.** It would cost a check-in at three mailboxes for each such save, to gain 0.3 s.
 - **Not built: the BSDs' routing socket and Windows' notices.** Nothing here can run them. There a device that only listens notices within 3 s, as before.
 
+## Direct links
+
+Once the relays came back at once, `TestAddressChanges` in `test/natlab` failed: no direct link came from the new address. A link is sought only while a peer differs, and the relay had carried the file before
+the old link was known to be dead. The slow redial had hidden that. Now a link that fails within 5 s of a change is sought for 30 s, whatever the servers do. The test is unchanged.
+
 ## Storms
 
 Netlink speaks for every container that starts. So a change is a **move** only if it takes an address that a socket is using, or comes while no path works. Four moves are acted on at once, and then

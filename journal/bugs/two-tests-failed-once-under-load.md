@@ -11,4 +11,5 @@ State: open
 
 A guess for the first: a sponsor answers only under the vault's lock, so one write that the disk holds up for 30 s would look the same. No stalled disk was tried.
 
-A guess for the second: a link is sought only while a large transfer needs it. If the first punch fails and the relay carries the file, nothing asks for another. The test would then be wrong, and not the product.
+The second is probably mended. A link was sought only while a transfer needed it, so none came if the relay had carried the file first. Quicker redials made the test fail with that very symptom, and
+[a link that a move breaks is now sought again](../changing-networks.md#direct-links). That the first failure had this cause is likely, and not shown.

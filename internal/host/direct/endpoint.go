@@ -92,7 +92,8 @@ type Endpoint struct {
 
 	need       *Need
 	askedUntil time.Time
-	cards      map[Tag]*card
+	mending
+	cards map[Tag]*card
 }
 
 // New returns an Endpoint that opens no socket until Meet.
@@ -161,6 +162,7 @@ func (e *Endpoint) NetworkChanged() {
 	for _, l := range e.links {
 		l.probe()
 	}
+	e.movedAt = time.Now()
 	e.startAfresh()
 }
 

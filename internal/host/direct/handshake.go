@@ -179,6 +179,7 @@ func (e *Endpoint) adopt(l *link) bool {
 	}
 	e.links[l.node] = l
 	delete(e.expected, l.remote())
+	delete(e.broken, l.node.tag())
 	addrs := []netip.AddrPort{l.remote()}
 	if c := e.cards[l.node.tag()]; c != nil && c.node == l.node {
 		addrs = append(addrs, c.addrs...)
@@ -209,7 +210,11 @@ func (e *Endpoint) serve(l *link) {
 		}
 	}
 	closed, _ := errors.AsType[*quic.ApplicationError](err)
-	if left := closed != nil && closed.ErrorCode == codeLeaving; !left && !e.linked(l.node) && !e.spares(l.node.tag()) {
+	failed := (closed == nil || closed.ErrorCode != codeLeaving) && !e.linked(l.node)
+	if failed {
+		e.noteFailed(l.node.tag())
+	}
+	if failed && !e.spares(l.node.tag()) {
 		e.call(l.node, l.key, []netip.AddrPort{l.remote()})
 		e.mirror.stale.Store(true)
 		e.searchAgain()

@@ -1,6 +1,7 @@
 package direct
 
 import (
+	"maps"
 	"net/netip"
 	"slices"
 	"time"
@@ -9,6 +10,8 @@ import (
 const (
 	// askedFor is how long after Observe every device is sought. It allows for one repeated offer.
 	askedFor = retryTime + callTime
+	// A link that fails within movedFor of a change of network is sought for mendFor, though the servers may be back first.
+	movedFor, mendFor = 5 * time.Second, 30 * time.Second
 	// cardKnocks is how many searches knock at a device's last addresses in vain, while a relay is up.
 	cardKnocks = 30
 )
@@ -36,6 +39,29 @@ type card struct {
 	knocks int
 }
 
+// mending is the links that a change of network has broken. It is guarded by Endpoint.mu.
+type mending struct {
+	movedAt time.Time
+	broken  map[Tag]time.Time // until when each is sought
+}
+
+// noteFailed follows a link that has ended without a goodbye.
+func (m *mending) noteFailed(tag Tag) {
+	if time.Since(m.movedAt) < movedFor {
+		if m.broken == nil {
+			m.broken = map[Tag]time.Time{}
+		}
+		m.broken[tag] = time.Now().Add(mendFor)
+	}
+}
+
+func (m *mending) mends(tag Tag) bool { return time.Now().Before(m.broken[tag]) }
+
+func (m *mending) mendsAny() bool {
+	maps.DeleteFunc(m.broken, func(tag Tag, _ time.Time) bool { return !m.mends(tag) })
+	return len(m.broken) > 0
+}
+
 // SetNeed starts a search if a device is newly sought, or if any is and again is set.
 // Until it is first called, every device is sought.
 func (e *Endpoint) SetNeed(need Need, again bool) {
@@ -56,15 +82,17 @@ func (e *Endpoint) SetNeed(need Need, again bool) {
 // seeksAll, like the rest of this file, needs e.mu.
 func (e *Endpoint) seeksAll() bool { return e.need == nil || time.Now().Before(e.askedUntil) }
 
-func (e *Endpoint) seeking() bool { return e.seeksAll() || len(e.need.Sought) > 0 }
+func (e *Endpoint) seeking() bool { return e.seeksAll() || e.mendsAny() || len(e.need.Sought) > 0 }
 
 // worthOffering leaves silent devices to a card that is still to come. Most are asleep,
 // and the rest are behind relays that pass signals but withhold letters.
 func (e *Endpoint) worthOffering() bool {
-	return e.seeksAll() || e.seeking() && (e.need.Heard || !e.punch.cardDue)
+	return e.seeksAll() || e.mendsAny() || e.seeking() && (e.need.Heard || !e.punch.cardDue)
 }
 
-func (e *Endpoint) seeks(tag Tag) bool { return e.seeksAll() || slices.Contains(e.need.Sought, tag) }
+func (e *Endpoint) seeks(tag Tag) bool {
+	return e.seeksAll() || e.mends(tag) || slices.Contains(e.need.Sought, tag)
+}
 
 func (e *Endpoint) spares(tag Tag) bool { return !e.seeks(tag) && slices.Contains(e.need.Spared, tag) }
 
