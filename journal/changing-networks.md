@@ -18,11 +18,12 @@ Seconds: the median, and the worst. The machine was busy, and several runs went 
 | | 0.7.0 | A first trial | Kept |
 |---|---|---|---|
 | The address changes; a save on the phone | 0.81 (1.56) | 0.52 (0.78), both ways | 0.40 (0.41) |
-| A save on the laptop | 1.99 (3.23) | | 0.48 (0.48) |
-| The app says so; a save on the phone | 1.64 (3.21) | 0.38 (0.61), both ways | 0.39 (0.39) |
-| A save on the laptop | 0.94 (1.91) | | 0.19 (0.34) |
-| A save on waking, the NAT having forgotten | 4.46 | 0.49 (0.52) | 0.40 (0.41) |
-| A read on waking | 0.37 | 0.31 (1.44) | 0.16 (0.17) |
+| A save on the laptop | 1.99 (3.23) | | 0.47 (0.50) |
+| The app says so; a save on the phone | 1.64 (3.21) | 0.38 (0.61), both ways | 0.24 (0.39) |
+| A save on the laptop | 0.94 (1.91) | | 0.19 (0.47) |
+| A save on waking, the NAT having forgotten | 4.46 | 0.49 (0.52) | 0.39 (0.41) |
+| A read on waking | 0.37 | 0.31 (1.44) | 0.17 (0.19) |
+| The address changes on a lossy link; the phone's save, and the laptop's | | | 0.41 (0.65); 0.49 (0.56) |
 
 - **The trial** listened to netlink, worked out what was lost, began a round, and gave up connections after a minute's sleep. All four are kept.
 - **No back-off after a move.** The trial still waited for up to 250 ms, and a fourth connection for 2 s. The server has done nothing wrong, and one device's move is no crowd's.
@@ -37,7 +38,8 @@ Seconds: the median, and the worst. The machine was busy, and several runs went 
 ## Direct links
 
 Once the relays came back at once, `TestAddressChanges` in `test/natlab` failed: no direct link came from the new address. A link is sought only while a peer differs, and the relay had carried the file before
-the old link was known to be dead. The slow redial had hidden that. Now a link that fails within 5 s of a change is sought for 30 s, whatever the servers do. The test is unchanged.
+the old link was known to be dead. The slow redial had hidden that. Now a link that fails within 5 s of a change is sought for 30 s, whatever the servers do. The test is unchanged. It failed in its one run before that, and passed in 15 after.
+The new link took 1.6 s in one timed run, and 11.7 s in three, which is the one repeat of an offer. Why the first offer fails was not traced.
 
 ## Storms
 
