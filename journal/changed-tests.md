@@ -1262,6 +1262,7 @@ Another model read these. The second row is as strict. The first had lost its co
 
 Each follows [a change of the page](page-on-a-phone.md), and none had failed for a fault.
 Another model read them without running a browser, and finds them as strict for what they had covered. No script calls `writeText` now. The editor of a bare note is new, and no test gives it mixed line ends.
+A third model compared each with its earlier text, and agrees.
 
 | Test | Change | Why |
 |---|---|---|

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/knownbug"
 )
 
 const appOrigin = "https://vault.example"
@@ -156,4 +157,23 @@ func TestRemovingAHostRemovesItsBrowsersUnlessTheyAreKeptByName(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRemovingAHostThatWasPairedAgainRemovesItsBrowsers(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		w := newWorld(t, 1, 0)
+		all := w.fleet(2)
+		laptop, nas := all[0], all[1]
+		phone, _ := w.blankBrowser(nas)
+		w.pair(laptop, phone, "phone")
+		w.ok(laptop.RemoveDevicesKeeping([]string{"d1"}, []string{"phone"}))
+		w.ok(nas.Close())
+		w.pair(laptop, nas, "nas")
+		w.ok(laptop.RemoveDevice("nas"))
+		var wrong error
+		if w.deviceNamed(laptop, "phone").State == keystead.Paired {
+			wrong = errors.New("the phone stays paired")
+		}
+		knownbug.Shows(t, "a-host-that-was-paired-again-leaves-its-browsers", wrong)
+	})
 }

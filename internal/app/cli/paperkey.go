@@ -87,7 +87,11 @@ func (a *app) replaceCmd() *cobra.Command {
 			console.Say("Next, pair a second device with `keystead invite`; until then every edit is local-only.")
 		}
 		for _, d := range plan.Others {
-			console.Say("Next, for %q: run `keystead invite` here, and `keystead join --follow` there.", d.Name)
+			there := "`keystead join --follow` there"
+			if d.Browser != nil {
+				there = "there choose Tools and then Follow a new paper key"
+			}
+			console.Say("Next, for %q: run `keystead invite` here, and %s.", d.Name, there)
 		}
 		console.Say("Then make a new backup: the old key alone opens the earlier ones. If someone may have that key, change the passwords that matter, on a device that has moved.")
 		return nil

@@ -156,8 +156,14 @@ func (a *app) webHost() (id string, servers []wire.Server, err error) {
 		}
 	}
 	text, err := ask(a, ops.Servers)
-	if list, _ := serverlist.Parse(text); list != nil { // A vault may have none.
-		servers = slices.Concat(list.Relays, list.Mailboxes)
+	if err != nil {
+		return "", nil, err
+	}
+	offers, err := ask(a, ops.OwnServers)
+	for _, offer := range append(offers, keystead.OwnServers{List: text}) {
+		if list, _ := serverlist.Parse(offer.List); list != nil { // A vault may have none.
+			servers = slices.Concat(servers, list.Relays, list.Mailboxes)
+		}
 	}
 	if err == nil && !slices.ContainsFunc(servers, wire.Server.HasWebSocket) {
 		console.Warn("none of the vault's servers has a wss:// address, so a browser cannot pair or sync")

@@ -62,17 +62,24 @@ func (c *call) create(in newDevice) (ops.None, error) {
 	}})
 }
 
+// joining asks to pair. Follow is the owner's word that the code is from the vault to which he has moved.
+type joining struct {
+	newDevice
+	Follow bool
+}
+
 // joined is the end of a pairing that has made this folder a device.
 type joined struct {
 	Incomplete bool `json:"incomplete"`
 }
 
 // join stops at any answer to its question, and then still says whether the device is paired.
-func (c *call) join(in newDevice) (out joined, err error) {
-	setup, err := c.setup(in)
+func (c *call) join(in joining) (out joined, err error) {
+	setup, err := c.setup(in.newDevice)
 	if err != nil {
 		return out, err
 	}
+	setup.Follow = in.Follow
 	code := strings.TrimSpace(in.Code)
 	if _, err := pairing.ParseCode(code); err != nil { // before a daemon steps aside in vain
 		return out, err

@@ -102,6 +102,7 @@ async function listen() {
 }
 
 addEventListener("rejoin", () => setUp("rejoin"));
+addEventListener("follow", () => setUp("follow"));
 addEventListener("recover", () => setUp("recover"));
 // A page that the browser keeps for its Back button hears of no lock.
 addEventListener("pagehide", () => show("starting", startingScreen));

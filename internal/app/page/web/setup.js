@@ -13,7 +13,7 @@ import { count, nameTaken } from "./words.js";
 
 /** @typedef {(screen: HTMLElement) => void} Go */
 
-/** @param {"new" | "rejoin" | "recover"} why @param {() => void} done */
+/** @param {"new" | "rejoin" | "follow" | "recover"} why @param {() => void} done */
 export function setupScreen(why, done) {
   const node = h("div");
   /** @type {Go} */
@@ -32,7 +32,7 @@ export function setupScreen(why, done) {
     option("Recover from a backup", "I have the file and my paper key.", recoverScreen),
     beforeSetup(),
   );
-  go(why === "new" ? welcome : (why === "rejoin" ? joinScreen : recoverScreen)(go, done, done, true));
+  go(why === "new" ? welcome : why === "recover" ? recoverScreen(go, done, done, true) : joinScreen(go, done, done, true, why === "follow"));
   return node;
 }
 
@@ -118,9 +118,10 @@ function showPaperKey(go, words, written) {
 const cancelled = "you cancelled the pairing. If the other device had just confirmed it, remove this one there";
 const pairedInPart =
   "This device was paired before the transfer stopped. The rest of the vault comes as it syncs. If you do not want that, remove it on another device.";
+const givesAll = "Use only a code from your own device, which has the new paper key's vault. That device gets all that this one holds.";
 
 /** @param {Go} go @param {() => void} done @param {() => void} back */
-function joinScreen(go, done, back, again = false) {
+function joinScreen(go, done, back, again = false, follow = false) {
   const fields = deviceFields(again);
   const code = input({ required: true });
   const progress = h("div", { className: "stack", role: "status" });
@@ -142,14 +143,15 @@ function joinScreen(go, done, back, again = false) {
     const { device, file } = await fields.read();
     fill(progress, hint("Looking for the other device…"));
     go(panel("Pairing", progress, row(button("Cancel", cancel))));
-    const { incomplete } = await call("join", { ...device, code: code.value }, { file, onStep }).catch((error) => {
+    const { incomplete } = await call("join", { ...device, code: code.value, follow }, { file, onStep }).catch((error) => {
       throw hasCode(error, "name-taken") ? new Error(nameTaken) : hasCode(error, "canceled") ? new Error(cancelled) : error;
     });
     if (incomplete) toast(pairedInPart, "warning").classList.add("lasting");
     done();
   };
   const body = [field("Code", code, "On the other device, choose Devices and then Pair a device."), otherCodeEntry(code), fields.nodes];
-  return firstStep(go, again ? "Pair this device again" : "Join my vault", { body, submit: "Join", run, others: button("Back", back) });
+  const title = follow ? "Follow a new paper key" : again ? "Pair this device again" : "Join my vault";
+  return firstStep(go, title, { body: [follow && note("warning", givesAll), body], submit: "Join", run, others: button("Back", back) });
 }
 
 /** @param {Go} go @param {() => void} done @param {() => void} back @param {boolean} ownCopy whether it starts from this device's copy */

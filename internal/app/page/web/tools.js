@@ -154,6 +154,7 @@ export const toolsView = () => ({
       tool("Autofill copy", "Your logins and one-time codes, for an app that fills them in on an iPhone.", autofillCopy),
       tool("Back up", "The whole vault, in a file that only your paper key opens.", backup),
       tool("Change servers", "They carry encrypted edits between networks, and keep them for devices that are away.", changeServers),
+      tool("Follow a new paper key", "If you have replaced it on another device.", () => dispatchEvent(new Event("follow"))),
       otherTools().map(({ title, text, work }) => tool(title, text, work)),
     ),
   ),
