@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -268,4 +269,50 @@ func TestAKilledKeeperKeepsItsHistory(t *testing.T) {
 	unlock()
 	must(0, os.Remove(filepath.Join(dir, historyFile)))
 	refused("from a backup")
+}
+
+func TestAProbeTriesEachCarrier(t *testing.T) {
+	t.Parallel()
+	s := launch(t, Options{Role: wire.Mailbox})
+	web := httptest.NewServer(s.WebSocket(nil))
+	defer web.Close()
+	firewall := must(net.Listen("tcp", "127.0.0.1:0")) // It passes TCP alone.
+	defer firewall.Close()
+	go func() {
+		for in, err := firewall.Accept(); err == nil; in, err = firewall.Accept() {
+			out := must(net.Dial("tcp", s.entry.Addr))
+			go func() { _, _ = io.Copy(in, out); _ = in.Close() }()
+			go func() { _, _ = io.Copy(out, in); _ = out.Close() }()
+		}
+	}()
+	addrs := []string{s.entry.Addr, "ws://" + web.Listener.Addr().String(), firewall.Addr().String()}
+	r := newProber(true).probe(t.Context(), pool.Registration{Key: s.entry.Key, Addrs: addrs, Roles: []wire.Role{wire.Mailbox}})
+	if !slices.Equal(r.Passed, addrs) || len(r.Notes) != 1 || !strings.HasPrefix(r.Notes[0], addrs[2]+": no answer by UDP") {
+		t.Errorf("%+v", r)
+	}
+}
+
+func TestAVouchedServerJoinsAndLeaves(t *testing.T) {
+	t.Parallel()
+	dir, operator, key := t.TempDir(), newKey(), newKey()
+	k := keep(t, PoolOptions{Dir: dir, AllowPrivate: true, MetricsListen: "127.0.0.1:0"})
+	o := Options{Role: wire.Relay, Key: key, Operator: "acme", Join: Join{Address: k.address, Size: 8, Vouch: serverlist.Vouch(operator, publicHalf(key))}}
+	s := launch(t, o)
+	k.await(t, "a stranger", func(l *serverlist.List) bool { return l.Relays != nil && l.Traits(wire.Relay, s.entry.Key).Weight == 8 })
+	must(exec.CommandContext(t.Context(), "keystead-server", "list", "charter", filepath.Join(dir, charterFile),
+		"--key", filepath.Join(dir, publisherFile), "--operator", fmt.Sprintf("acme=%x", publicHalf(operator))).Output())
+	k.await(t, "a vouch", func(l *serverlist.List) bool {
+		return l.Vouched(wire.Relay, s.entry.Key) && l.Traits(wire.Relay, s.entry.Key).Weight == 16
+	})
+	s.stop()
+	o.Join.Leave = true
+	moved := launch(t, o).entry
+	k.await(t, "a move and a leave", func(l *serverlist.List) bool {
+		return l.Relays[0] == moved && l.Retiring != nil && l.Traits(wire.Relay, moved.Key).Until != 0
+	})
+	status := "http://" + strings.TrimSpace(string(must(os.ReadFile(filepath.Join(dir, MetricsFile)))))
+	get(k.url + "?status") // It waits for the edition to have been counted.
+	if _, text := get(status + "/metrics"); !strings.Contains(text, `keystead_pool_servers{state="draining"} 1`) {
+		t.Errorf("metrics:\n%s", text)
+	}
 }
