@@ -206,7 +206,7 @@ func (d *device) choosePaths() {
 	choices, reach := conditions.ChooseCurrent(nil, d.vault.relays, d.vault.mailboxes)
 	choices = slices.DeleteFunc(choices, func(c routes.Choice) bool {
 		p := &d.paths[c.Route]
-		hunted := d.hunt.Opens(c.Rank) && d.anyPeer(func(p *peer) bool { return !isHere(p) })
+		hunted := d.hunts(c) && d.anyPeer(func(p *peer) bool { return !isHere(p) })
 		early := p.Role == wire.Mailbox && (p.open && p.leased && (p.answered || d.hunt.Deadline() != 0) || hunted)
 		return c.Standby && !d.standingBy && !early
 	})
@@ -241,8 +241,13 @@ func (d *device) inTurn(choices []routes.Choice) []routes.Choice {
 		d.paths[c.Route].released = d.paths[c.Route].released || waits(c) && !turns[i].Waits
 	}
 	return slices.DeleteFunc(choices, func(c routes.Choice) bool {
-		return waits(c) && (d.paths[c.Route].Role != wire.Mailbox || !d.hunt.Opens(c.Rank))
+		return waits(c) && (d.paths[c.Route].Role != wire.Mailbox || !d.hunts(c))
 	})
+}
+
+func (d *device) hunts(c routes.Choice) bool {
+	p := &d.paths[c.Route]
+	return d.hunt.Opens(c.Rank) && (p.open || p.leased || !d.crowded())
 }
 
 func (d *device) reviewHunt() {

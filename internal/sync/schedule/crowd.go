@@ -44,7 +44,7 @@ func (dl *dialler) inTurn(want []*link.Link) []*link.Link {
 	for i, l := range want {
 		l.Released = l.Released || waits(l) && !paths[i].Waits
 	}
-	return slices.DeleteFunc(want, func(l *link.Link) bool { return waits(l) && (l.Role != wire.Mailbox || !dl.hunt.Opens(l.Rank)) })
+	return slices.DeleteFunc(want, func(l *link.Link) bool { return waits(l) && (l.Role != wire.Mailbox || !dl.hunts(l, l.Rank)) })
 }
 
 // sparesMailboxes reports whether calls go by the relays alone, just after an outage. A peer that is coming back has its leases before its relay,
@@ -69,11 +69,16 @@ func (dl *dialler) reviewHunt() {
 	dl.hunt.Step(q)
 }
 
+// hunts reports whether the hunt opens a mailbox. In a crowd one that would take a handshake waits for its turn, since edits wait behind handshakes.
+func (dl *dialler) hunts(l *link.Link, rank int) bool {
+	return dl.hunt.Opens(rank) && (l.Open || l.Leased || !dl.s.links.Crowded())
+}
+
 // standsByEarly reports whether a further mailbox is on standby straight after an outage: the hunt needs it, or it is open by datagram already.
 // Closing that would throw its first answer away, and it would be read again later. But one that is still silent when the hunt is over
 // is probably overloaded, and would soon be dialled.
 func (dl *dialler) standsByEarly(l *link.Link, rank int) bool {
-	hunted := dl.hunt.Opens(rank) && dl.s.peers.Any(func(p *peer.Peer) bool { return !peer.IsHere(p) })
+	hunted := dl.hunts(l, rank) && dl.s.peers.Any(func(p *peer.Peer) bool { return !peer.IsHere(p) })
 	return l.Role == wire.Mailbox && (l.Box != nil && l.Leased && (l.Box.Answered() || dl.hunt.Deadline() != 0) || hunted)
 }
 
