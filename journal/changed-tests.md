@@ -1274,7 +1274,7 @@ A third model compared each with its earlier text, and agrees.
 
 ## Dead mailboxes
 
-Another model read the first row. It allows the earlier try, as the fix means it to, and after that is as strict, with nine steps of the clock for three. The second has had no second reader.
+Another model read the first row. It allows the earlier try, as the fix means it to, and after that is as strict, with nine steps of the clock for three. A third model read both. It agrees on the first. The second had dropped its check of a return with no crowd, which is back. It also narrows the bug: a mailbox that takes a handshake may still rest for 22 s.
 
 | Test | Change | Why |
 |---|---|---|

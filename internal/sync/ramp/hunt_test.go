@@ -13,6 +13,10 @@ func TestMailboxesAreBackSoonAfterAnOutage(t *testing.T) {
 	if r.Open(paths, Facts{Now: 7 * time.Second, Relayed: true, Met: true, Slow: true}); paths[1].Waits || paths[2].Waits || !paths[3].Waits {
 		t.Errorf("after 6 s in a crowd, only the one that takes a handshake should wait: %+v", paths)
 	}
+	r, paths = Begin(time.Second, 255), []Path{{Relay: true}, {Waits: true}}
+	if r.Open(paths, Facts{Now: 21 * time.Second, Relayed: true, Met: true}); paths[1].Waits {
+		t.Error("with no crowd, one that takes a handshake is still closed after 20 s")
+	}
 }
 
 func TestAHuntOpensOnlyWhatItNeeds(t *testing.T) {
