@@ -102,9 +102,8 @@ type OwnServers struct {
 
 // SetOwnServers has all devices use the servers of a list file, up to four, beside the vault's list. They replace those that this device
 // offered before, and are used for as long as it is paired under its present keys. With no list it offers none. It works while locked.
-func (v *Vault) SetOwnServers(list []byte) error {
-	return v.driver.Do(func(c *core.Core) error { return c.Replica.SetOwnServers(list) })
-}
+// A Renew of this same open Vault repeats the offer, so that the other devices keep those servers.
+func (v *Vault) SetOwnServers(list []byte) error { return v.driver.SetOwnServers(list) }
 
 // OwnServers returns what each paired device offers.
 func (v *Vault) OwnServers() (offers []OwnServers, err error) {

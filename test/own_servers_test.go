@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
 )
@@ -144,5 +145,43 @@ func TestARemovedDevicesServersCarryOnlyTheWordOfThat(t *testing.T) {
 		if got := w.offering(phone); !slices.Equal(got, []string{"laptop"}) {
 			t.Errorf("the offers are of %q", got)
 		}
+	})
+}
+
+// renewBeside renews a household's NAS while all are connected, and offers its servers again ten seconds later. It reports whether the phone then gets an edit.
+func (w *world) renewBeside(offeredHere bool) bool {
+	nas, laptop, phone, own := w.household()
+	if offeredHere {
+		w.ok(nas.SetOwnServers(own.Marshal()))
+	}
+	for _, d := range []*device{nas, laptop, phone} {
+		d.Connect()
+	}
+	time.Sleep(10 * time.Second)
+	w.ok(nas.RenewAnyway("nas2", passphrase))
+	time.Sleep(10 * time.Second)
+	w.ok(nas.SetOwnServers(own.Marshal()))
+	w.set(laptop, "bank", "new")
+	time.Sleep(30 * time.Second)
+	_, err := phone.Get("bank")
+	return err == nil
+}
+
+// A device that heard of the new keys alone would leave the only server by which it could hear of their offer.
+func TestARenewedServerStaysInUse(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		if !newWorld(t, 0, 0).renewBeside(true) {
+			t.Error("the devices no longer meet")
+		}
+	})
+}
+
+func TestAnOfferMadeByHandOutlastsARenewal(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		var wrong error
+		if !newWorld(t, 0, 0).renewBeside(false) {
+			wrong = errors.New("the devices no longer meet")
+		}
+		knownbug.Shows(t, "an-ended-offer-can-strand-a-device", wrong)
 	})
 }

@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/rand"
 	"errors"
@@ -190,6 +191,17 @@ func (d *Driver) NoteOwnPastSought() {
 	d.soughtOwnPast = true
 }
 
+// SetOwnServers is as in package replica. A Renew repeats the offer under the new keys.
+func (d *Driver) SetOwnServers(list []byte) error {
+	return d.Do(func(c *core.Core) error {
+		err := c.Replica.SetOwnServers(list)
+		if err == nil {
+			d.offered = bytes.Clone(list)
+		}
+		return err
+	})
+}
+
 // Renew gives the device new keys under the same passphrase. With anyway, a restored device need not have caught up.
 func (d *Driver) Renew(name string, passphrase []byte, keepOld, anyway bool) error {
 	author, still, err := d.unwrap(passphrase)
@@ -220,6 +232,11 @@ func (d *Driver) Renew(name string, passphrase []byte, keepOld, anyway bool) err
 			renew = c.Replica.RenewAnyway
 		}
 		err := renew(fresh, wrapped, keepOld)
+		if err == nil && !keepOld && len(d.offered) > 0 {
+			// A peer that heard of the new keys alone would leave what may be its only server. The history's
+			// offer will not do, since a thief of the old keys may have made it. The renewal stands without one.
+			_ = c.Replica.SetOwnServers(d.offered)
+		}
 		flushErr := d.Flush()
 		d.soughtOwnPast = d.soughtOwnPast || err == nil && flushErr == nil // New keys have no past.
 		if flushErr != nil && !d.closed && d.core.Replica.ID() == old {    // The old keys went with the core that was dropped.
