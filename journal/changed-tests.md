@@ -1301,3 +1301,7 @@ The story `restore` of release 0.5.0 expected two values in `held`. [They now jo
 
 `upgraded-with-a-broken-line-asks-the-owner` needs a purge that erases the edit between two values. Its purge had not seen that edit, and erased it only by [a bug](bugs/a-purge-by-a-clock-erases-what-it-never-saw.md).
 With that fixed, the line stayed whole, and all five values were in the history. The purging device now sees the edit first. The expectations are the same, and hold in 12 seeds. It has had no second reading.
+
+## A virtual clock beside a real watch
+
+`webdevice`'s tests hung once a device began to watch the machine's addresses, since a virtual clock waits for that socket. They now use fixed addresses, as those in `test` do. No assertion changed. It has had no second reader.

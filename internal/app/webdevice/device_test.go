@@ -41,8 +41,8 @@ func newFolder(t *testing.T) keystead.Options {
 }
 
 func openTab(t *testing.T, o keystead.Options) tab {
-	d := New(t.Context(), o, false)
-	t.Cleanup(func() { time.Sleep(time.Minute) }) // The vault closes as the context ends, and memory is released later.
+	d := New(labhook.With(t.Context(), &labhook.Hooks{LocalAddrs: labhook.Stationary}), o, false) // A watch on real addresses would stop the clock.
+	t.Cleanup(func() { time.Sleep(time.Minute) })                                                 // The vault closes as the context ends, and memory is released later.
 	time.Sleep(2 * handOverWait)
 	return tab{t, d}
 }
