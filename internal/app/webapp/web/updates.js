@@ -20,9 +20,11 @@ export async function workOffline() {
   const registration = await workers.register(script("sw.js")).catch(() => workers.getRegistration());
   if (!registration) return notKept();
 
+  // Nothing waits for a page on its first visit, or for one whose owner has put off the reload.
+  const restart = () => (registration.waiting ? registration.waiting.postMessage("take over") : location.reload());
   function offer() {
     if (!registration?.active || !registration.waiting) return;
-    tell(["A new version of Keystead is ready. ", button("Restart", () => registration.waiting?.postMessage("take over"), "quiet")]);
+    tell(["A new version of Keystead is ready. ", button("Restart", restart, "quiet")]);
   }
   function watch() {
     const next = registration?.installing;
