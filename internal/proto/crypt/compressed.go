@@ -5,7 +5,10 @@ import (
 	"compress/flate"
 	"encoding/binary"
 	"io"
+	"slices"
 	"sync"
+
+	quickflate "github.com/klauspost/compress/flate"
 
 	"keystead.example/keystead/internal/proto/format"
 )
@@ -36,8 +39,14 @@ var (
 		w, _ := flate.NewWriter(nil, flate.DefaultCompression) // Only the level can be wrong.
 		return w
 	}}
-	inflaters = sync.Pool{New: func() any { return flate.NewReader(nil) }}
+	inflaters = sync.Pool{New: func() any { return &inflater{from: quickflate.NewReader(nil)} }}
 )
+
+// inflater keeps its outline's memory too. Fresh memory costs a process that opens one record more than inflating does.
+type inflater struct {
+	from io.Reader
+	text []byte
+}
 
 // outline splits a plaintext. The listed spans ascend, and may reach past its ends.
 func outline(plain []byte, listed []Span) (text, secrets []byte) {
@@ -85,14 +94,14 @@ func decompress(packed []byte, room int) ([]byte, error) {
 	if size > format.MaxBody || outlined > 3*size || max(size, outlined) > mostGain*uint64(room) || hidden > uint64(len(rest)) {
 		return nil, ErrOpen
 	}
-	text := make([]byte, outlined)
-	r := inflaters.Get().(io.ReadCloser)
-	defer inflaters.Put(r)
-	_ = r.(flate.Resetter).Reset(bytes.NewReader(rest[hidden:]), nil)
-	if _, err := io.ReadFull(r, text); err != nil {
+	in := inflaters.Get().(*inflater)
+	defer inflaters.Put(in)
+	in.text = slices.Grow(in.text[:0], int(outlined))[:outlined]
+	_ = in.from.(flate.Resetter).Reset(bytes.NewReader(rest[hidden:]), nil)
+	if _, err := io.ReadFull(in.from, in.text); err != nil {
 		return nil, ErrOpen
 	}
-	return fill(text, rest[:hidden], int(size))
+	return fill(in.text, rest[:hidden], int(size))
 }
 
 // fill is the inverse of outline.

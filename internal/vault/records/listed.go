@@ -13,6 +13,11 @@ import (
 // and the paths, user names and hosts that listings show unmasked. Whatever it does not know stays out. So do hashes,
 // some of which follow from secrets.
 
+// MostCompressed is the largest snapshot or edit that is compressed: about 10,000 records. Compression halves what a new device
+// fetches, but each process that opens the vault must inflate it all, which at 30,000 records adds 20 ms to an autofill's 90.
+// Raise it if first syncs matter more than that. See journal/compressing-bulk.md.
+const MostCompressed = 3 << 20
+
 // leastBulk is how many changes make a body one of many records, and no single edit.
 const leastBulk = 16
 

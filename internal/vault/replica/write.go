@@ -127,7 +127,11 @@ func (r *Replica) saveAs(draft records.Draft, op *format.Op) (last format.Hash, 
 			h.Op = new(*cmp.Or(op, &format.Op{}))
 			h.Op.More, h.Op.Continues = h.Op.More || i < len(draft.Bodies)-1, h.Op.Continues || i > 0
 		}
-		body := r.keys.SealBulk(r.cfg.Rand, *r.writeKey, r.local.ContentContext("body", r.local.ID), b.Data, records.ListedInBody(b.Data))
+		var listed []crypt.Span
+		if len(draft.Bodies)*format.MaxBody <= records.MostCompressed {
+			listed = records.ListedInBody(b.Data)
+		}
+		body := r.keys.SealBulk(r.cfg.Rand, *r.writeKey, r.local.ContentContext("body", r.local.ID), b.Data, listed)
 		r.saving = b.Data
 		rev, err := r.writeEdit(h, body, !draft.Purges && !draft.Leaves && !draft.Stays)
 		if r.saving = nil; err != nil {

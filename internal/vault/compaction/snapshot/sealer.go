@@ -61,11 +61,14 @@ func (s *Sealer) Reuse(id format.Hash, data []byte) {
 
 // Seal costs next to nothing for a piece that it has been given before.
 func (s *Sealer) Seal(pieces []*records.Piece) Sealed {
-	out := Sealed{Made: map[format.Hash][]byte{}}
+	out, size := Sealed{Made: map[format.Hash][]byte{}}, 0
+	for _, piece := range pieces {
+		size += len(piece.Data)
+	}
 	for _, piece := range pieces {
 		if s.byPiece[piece] == nil {
 			for start := 0; start < len(piece.Data); start += format.ChunkSize {
-				s.byPiece[piece] = append(s.byPiece[piece], s.seal(piece, start))
+				s.byPiece[piece] = append(s.byPiece[piece], s.seal(piece, start, size <= records.MostCompressed))
 			}
 		}
 		for _, c := range s.byPiece[piece] {
@@ -80,12 +83,15 @@ func (s *Sealer) Seal(pieces []*records.Piece) Sealed {
 }
 
 // seal returns the chunk of a piece that begins at start.
-func (s *Sealer) seal(piece *records.Piece, start int) chunk {
+func (s *Sealer) seal(piece *records.Piece, start int, compress bool) chunk {
 	plain := piece.Data[start:min(start+format.ChunkSize, len(piece.Data))]
 	if c, ok := s.byText[sha256.Sum256(plain)]; ok {
 		return c
 	}
-	listed := piece.Listed()
+	var listed []crypt.Span
+	if compress {
+		listed = piece.Listed()
+	}
 	for i, span := range listed {
 		listed[i] = crypt.Span{Start: span.Start - start, End: span.End - start}
 	}

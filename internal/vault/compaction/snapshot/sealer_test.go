@@ -9,6 +9,7 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/recordstest"
 )
 
 func TestOnlyNewPiecesGetNewChunksAndTheNewKey(t *testing.T) {
@@ -36,5 +37,19 @@ func TestOnlyNewPiecesGetNewChunksAndTheNewKey(t *testing.T) {
 	}
 	if !slices.Equal(s.Seal(pieces).Chunks, second.Chunks) {
 		t.Fatal("a second draft has sealed the same pieces again")
+	}
+}
+
+func TestOnlyASnapshotThatIsQuickToInflateIsCompressed(t *testing.T) {
+	key, d := crypt.NewSecret(rand.Reader), recordstest.NewDevice(t, 1)
+	d.Load(recordstest.SampleEntries(50)...)
+	piece := d.BeginPacking().Finish().Pieces[0]
+	for filler, want := range map[int]bool{1: true, records.MostCompressed: false} {
+		keys := crypt.Keyring{key.ID(): key}
+		sealed := NewSealer(format.Hash{}, keys, key.ID(), rand.Reader).Seal([]*records.Piece{piece, {Data: make([]byte, filler)}})
+		chunk := sealed.Made[sealed.Chunks[0]]
+		if plain, err := keys.Open(Context(format.Hash{}), chunk); err != nil || !bytes.Equal(plain, piece.Data) || len(chunk) < len(plain) != want {
+			t.Errorf("beside %d bytes, %d are sealed in %d (%v)", filler, len(plain), len(chunk), err)
+		}
 	}
 }
