@@ -28,6 +28,7 @@ The sponsor knows what a newcomer lacks: everything. It seals a bundle's envelop
 | Git | 1.96 (1.99) | 2.73 (3.53) | |
 
 I expected four connections to beat one. They bring the data two round trips sooner, but the join then waits for its first slots in the mailboxes, four round trips after the welcome. So at this size they gain nothing, and cost 22 kB. They stay because that wait does not grow with the vault, and slow start does.
+With other seeds, 3,000 records took 1.54 s (1.55) to git's 1.86 on cores of their own, and 8,000 took 1.78 (1.79) to 2.29.
 At 256 kbit/s one sample took 13.1 s with a head start and 13.3 s without.
 
 ## What failed

@@ -19,6 +19,8 @@ Compressing before encrypting lets a size confirm a guess of whatever shares the
 | Only what the rule lists, with gaps in one outline | 10.4, 10.6 | 297 | 1.6 |
 | The same, with the import's mark taken for framing | 8.4 | 236 | 1.3 |
 
+With another seed that took 8.5 and 8.9 s, and 900 records took 3.5 s to that git's 8.0. On the lossy link it took 10.2 s to 18.5, which misses the target of a half. Of the 236 kB, about 140 are secrets, 53 the outline, and the rest hashes, padding and the network's own.
+
 The earlier trial broke the rule: it compressed whole addresses, and one may hold a token. It also named what stays out, so a new kind of value would have gone in. `records/listed.go` names what goes in.
 
 I first guessed that the 16-byte fingerprint of each imported record was the excess, and planned to shorten it. A dump of a real import showed that it has a 24-byte mark in that place, which holds a number for the file, a date and the product's name. None of that follows from a value. The other product's ID of the item still stays out.
