@@ -102,7 +102,7 @@ func (b *Mailbox) NoteWhole(w Write) {
 	uncovered := func(p *replica.Peer) bool { return !b.Covers(p) }
 	lacksOwn := slices.ContainsFunc(w.Plan.Own, func(p *Part) bool { return !b.Holds(p) && slices.ContainsFunc(p.For, uncovered) })
 	memory := b.memory()
-	unconfirmed := w.Plan.HasKeeper() && !b.isCurrent(memory.Keeper) && !b.isCovered()
+	unconfirmed := w.Plan.HasKeeper() && !b.isConfirmed() && !b.isCovered()
 	if memory.WholePos = 0; lacksOwn || unconfirmed || len(b.lacked(pagesOf(w.Due))) > 0 {
 		return
 	}

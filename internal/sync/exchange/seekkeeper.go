@@ -32,6 +32,9 @@ type keeperSearch struct {
 	failedAt    map[wire.SlotID]uint64 // the counters of heads whose parts were not shown
 	failedShows int
 	mustReread  bool
+
+	confirmed   *boxes.Keeper
+	confirmedAt int64
 }
 
 // SeekKeeper says what to ask before a write: a read, or the sizes of some parts. whole is the plan before BesideKeeper.
@@ -39,16 +42,21 @@ func (b *Mailbox) SeekKeeper(w Write, whole *Plan) (read bool, show []*wire.Fetc
 	memory := b.memory()
 	b.wanted = nil
 	uploads := slices.Concat(b.lacked(pagesOf(w.Due)), b.dueAgain(w))
+	// A device that has just read a peer's deposit of all that it holds looks at that now, and not while a password waits.
+	ahead := len(w.Due) == 0 && b.isCovered() && sizeOfParts(b.lacked(pagesOf(w.Plan.Parts))) >= keptFrom
+	if ahead {
+		uploads = b.lacked(pagesOf(w.Plan.Parts))
+	}
 	if b.failedShows >= maxFailedShows || sizeOfParts(pagesOf(whole.Parts)) < keptFrom {
 		uploads = nil
 	}
 	holders := b.holdersOf(uploads)
 	// A check-in with a new page brings the keeper's head by itself.
-	if w.Plan.HasKeeper() && len(w.Due) > 0 && len(w.Inline) == 0 && !b.isCurrent(memory.Keeper) {
+	if w.Plan.HasKeeper() && len(w.Due) > 0 && len(w.Inline) == 0 && !b.isConfirmed() {
 		b.wanted = append(b.wanted, memory.Keeper.ID)
 	}
 	for _, p := range holders {
-		if b.mustReread || b.hasUnreadHead(p) {
+		if !ahead && (b.mustReread || b.hasUnreadHead(p)) {
 			b.wanted = append(b.wanted, p.ID)
 		}
 	}

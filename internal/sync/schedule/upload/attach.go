@@ -17,6 +17,7 @@ import (
 type attaching struct {
 	attachTo    *link.Link
 	attachSince time.Duration
+	attachFor []*exchange.Part // for which it was given the turn
 	// Attached lists the mailboxes that have had each part in this round. One that loses it waits for the next.
 	Attached map[format.Hash][]*link.Link
 	// SpreadAt is when a part may go to another mailbox, and spreading says that it now does.
@@ -74,7 +75,11 @@ func (up *Uploader) TakesAttachments(l *link.Link, parts []*exchange.Part, plan 
 		return size
 	}
 	if up.attachTo == l && lacks(l) == 0 {
-		up.finishAttaching(l, parts, f)
+		// If it has no use for some that it was given the turn for, it would be given that again at once, without end.
+		unwanted := slices.DeleteFunc(slices.Clone(up.attachFor), func(p *exchange.Part) bool {
+			return l.Box.Holds(p) || !hasRoomFor(l, p, plan) || slices.ContainsFunc(parts, func(o *exchange.Part) bool { return o.ID == p.ID })
+		})
+		up.finishAttaching(l, slices.Concat(parts, unwanted), f)
 		return false
 	}
 	if up.attachTo != nil || !up.links.Any(func(o *link.Link) bool { return o.Box != nil && !o.Standby && lacks(o) > 0 }) {
@@ -92,7 +97,7 @@ func (up *Uploader) TakesAttachments(l *link.Link, parts []*exchange.Part, plan 
 			up.attachTo = o
 		}
 	}
-	if up.attachSince = up.clock.Now; up.attachTo != nil && up.attachTo != l {
+	if up.attachSince, up.attachFor = up.clock.Now, parts; up.attachTo != nil && up.attachTo != l {
 		up.clock.Sooner(&up.attachTo.Box.ReviewAt, 0)
 	}
 	return up.attachTo == l
