@@ -26,6 +26,7 @@ type server struct {
 	conns   []*conn
 	lastID  uint32
 	udpPort
+	hiding
 
 	store, backup *mailbox.MemStore
 	boxes         *mailbox.Boxes
@@ -177,6 +178,7 @@ func (s *server) serve(c *conn, request wire.Message) (reply wire.Message) {
 	if shown, ok := reply.(*wire.CheckedIn); ok {
 		s.receipts[box] = shown.Receipt
 	}
+	s.hide(c, request, reply)
 	return reply
 }
 
@@ -244,6 +246,7 @@ func (s *server) truth() {
 	for _, c := range s.conns {
 		c.dripAll()
 	}
+	s.hidden = nil
 	s.frozen, s.dripping, s.liar, s.twin, s.victims = false, false, nil, nil, nil
 }
 

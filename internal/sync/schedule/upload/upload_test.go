@@ -128,3 +128,16 @@ func TestASyncSpreadsAttachmentsForAPeerThatHasNotAnswered(t *testing.T) {
 		t.Error("the sync would end with the attachment in one mailbox")
 	}
 }
+
+func TestAMailboxIsNotGivenTheTurnAgainForPartsThatItLeftOut(t *testing.T) {
+	up, _ := newUploader(t)
+	l, parts := up.links.All[0], attachment(100)
+	plan := func(*link.Box) *exchange.Plan { return &exchange.Plan{Parts: parts} }
+	up.attachTo, up.attachFor = l, parts
+	if up.TakesAttachments(l, nil, plan, Facts{}) || up.attachTo != nil {
+		t.Fatal("it keeps a turn that it has no use for")
+	}
+	if !slices.Contains(up.Attached[parts[0].ID], l) {
+		t.Error("another mailbox would hand it the turn again, and so on for ever")
+	}
+}
