@@ -59,7 +59,6 @@ type reply struct {
 	Err        string           `json:",omitempty"`
 	Text       string           `json:",omitempty"`
 	Status     *keystead.Status `json:",omitempty"`
-	Size       int64            `json:",omitempty"`
 	meters
 }
 
@@ -92,7 +91,7 @@ var operations = map[string]operation{
 	"check": (*agent).check, "status": (*agent).status, "profile": (*agent).toggleProfile,
 	"subscribe": (*agent).subscribe, "put-synced": (*agent).putSynced, "receive-push": (*agent).receivePush,
 	"begin-task": (*agent).beginTask, "end-task": (*agent).endTask, "relock": (*agent).relock,
-	"round": (*agent).round, "backlog": (*agent).backlog, "purge": (*agent).purge, "confirm-removals": (*agent).confirmRemovals,
+	"round": (*agent).round, "purge": (*agent).purge, "confirm-removals": (*agent).confirmRemovals,
 	"remove":     func(a *agent, _ context.Context, q request, _ *reply) error { return a.vault.RemoveDevice(q.Text) },
 	"unlock":     func(a *agent, _ context.Context, _ request, _ *reply) error { return a.vault.Unlock(passphrase) },
 	"sync":       func(a *agent, ctx context.Context, _ request, _ *reply) error { return a.vault.Sync(ctx) },

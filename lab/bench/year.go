@@ -1,12 +1,12 @@
 package bench
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
+	"slices"
 	"time"
 
 	"keystead.example/keystead"
@@ -32,14 +32,6 @@ func (a *agent) round(ctx context.Context, _ request, _ *reply) error {
 	return err
 }
 
-// backlog gives the size of all that some peer lacks, which is what a bundle holds.
-func (a *agent) backlog(_ context.Context, _ request, r *reply) error {
-	var bundle bytes.Buffer
-	err := a.vault.WriteBundle(&bundle, false)
-	r.Size = int64(bundle.Len())
-	return err
-}
-
 func (a *agent) purge(_ context.Context, q request, _ *reply) error {
 	_, err := a.vault.Purge(q.Text)
 	return err
@@ -58,16 +50,13 @@ func measureYear(ctx context.Context, s settings, out io.Writer) error {
 		r.serve(relayCount, mailboxCount)
 		r.standard()
 		r.all("close")
-		since, before, weekly := 0, r.ipBytes(), int64(0)
+		var days []int64 // the bytes of each since the last line
 		for day := 1; day <= s.count+s.after && r.ok(); day++ {
+			before := r.ipBytes()
 			r.stepClocks(24 * time.Hour)
 			var has passwords
 			for i := range away {
-				r.visit(i, func() {
-					if r.use(i, day); i == 0 && day%7 == 0 && day <= s.count && !s.noneLost {
-						weekly += r.do(i, "backlog").Size * mailboxCount
-					}
-				})
+				r.visit(i, func() { r.use(i, day) })
 				if i == weighed {
 					has = maps.Clone(r.want)
 				}
@@ -75,19 +64,27 @@ func measureYear(ctx context.Context, s settings, out io.Writer) error {
 			if s.noneLost {
 				r.visit(away, func() {})
 			}
+			days = append(days, r.ipBytes()-before)
 			if day == 1 || day == 30 || day == 180 || day == s.count || day == s.count+3 || day == s.count+s.after {
 				fmt.Fprintf(out, "day %d: %s", day, r.weigh(weighed, has))
 				if uplink.Isolated() {
-					fmt.Fprintf(out, ", IP bytes of all %d kB a day", (r.ipBytes()-before)/int64(day-since)/1000)
-					if weekly > 0 {
-						fmt.Fprintf(out, ", of which one upload of the backlog to each mailbox a week is %d", weekly/int64(day-since)/1000)
-					}
+					fmt.Fprint(out, ", ", traffic(days))
 				}
 				fmt.Fprintln(out)
-				since, before, weekly = day, r.ipBytes(), 0
+				days = nil
 			}
 		}
 	})
+}
+
+// traffic describes some days' bytes. A backlog goes to the mailboxes once a week, so the median day is one without that.
+func traffic(days []int64) string {
+	var sum int64
+	for _, bytes := range days {
+		sum += bytes
+	}
+	sorted := slices.Sorted(slices.Values(days))
+	return fmt.Sprintf("IP bytes of all %d kB a day, %d on the median day and %d on the heaviest", sum/int64(len(days))/1000, sorted[len(days)/2]/1000, sorted[len(days)-1]/1000)
 }
 
 // stepClocks restarts the servers at a later date. Devices get that date when they next start.
