@@ -38,7 +38,7 @@ func (of *Offers) TakeWants(p *peers.Peer, m *mail.Mail) (changed bool) {
 	if p.AsOf, p.Lacks = m.Stated.Counter, of.chunks.LackingIn(m.Letter); changed {
 		p.Wants, p.Hints = wants, m.Marks
 	}
-	if p.Unasking = 0; len(m.Want)+len(m.Marks)+len(m.Held)+len(p.Copies) == 0 && m.Lacks == nil && m.Stated.Holes == nil && !p.HasGap() {
+	if p.Unasking = 0; len(m.Want)+len(m.Marks)+len(p.Copies) == 0 && m.Lacks == nil && m.Stated.Holes == nil && !p.HasGap() && !of.listShowsLack(p) {
 		p.Unasking = m.Stated.Counter
 	}
 	rotted := slices.ContainsFunc(of.checkpoints.All(), func(k *checkpoint.Checkpoint) bool {
@@ -53,6 +53,20 @@ func (of *Offers) TakeWants(p *peers.Peer, m *mail.Mail) (changed bool) {
 		of.peers.Unsate(p)
 	}
 	return changed
+}
+
+// listShowsLack reports whether a peer's list of acts leaves out one that its tips have passed. Nothing else shows that.
+func (of *Offers) listShowsLack(p *peers.Peer) bool {
+	if !p.HasListed() {
+		return false
+	}
+	passed := of.local.Graph.Under(p.Frontier)
+	for a := range of.trust.All() {
+		if !p.Lists(a.Hash) && passed.Has(a.Ref()) {
+			return true
+		}
+	}
+	return false
 }
 
 // MayWantUnsaid returns what a peer's statement leaves it open that it lacks, unless its latest letter is at hand and
