@@ -17,7 +17,7 @@ import (
 type attaching struct {
 	attachTo    *link.Link
 	attachSince time.Duration
-	attachFor []*exchange.Part // for which it was given the turn
+	attachFor   []*exchange.Part // for which it was given the turn
 	// Attached lists the mailboxes that have had each part in this round. One that loses it waits for the next.
 	Attached map[format.Hash][]*link.Link
 	// SpreadAt is when a part may go to another mailbox, and spreading says that it now does.
