@@ -37,7 +37,7 @@ The target is 60 kB, which the last column **misses**. The floor is the 24 kB of
 
 The target of twice the time with nobody absent is **missed**. A profile of the third row has 40% in merging the records, 24% in that count and 8% in the plan. It leaves out the opening of a store in which nothing has been erased.
 
-`link asleep` gives an empty wake after a purge. A device now stores that a peer's letter asked for nothing, and does not read it again. With 3 of 5 asleep that took 20.4 kB to 13.2, and the worst from 27 to 21. The target of 8 is **missed**, and the floor is 6.9. The rest is not traced; its size is that of the laptop's head from three mailboxes.
+`link asleep` gives an empty wake after a purge. A device now stores that a peer's letter asked for nothing, and does not read it again. With 3 of 5 asleep that took 20.4 kB to 13.2, and the worst from 27 to 21. With 30 of 32 it took 357 kB to 39, and 47 at worst. The targets of 8 and 15 are **missed**; the floor with five devices is 6.9. The rest is not traced. Its size is that of the laptop's head from three mailboxes, so the laptop probably writes between the wakes.
 
 | `bench year`, kB a day | One lost | None lost |
 |---|---|---|
