@@ -17,6 +17,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A program started by `run` no longer ignores the signals that its caller ignored](W8-run-resets-ignored-signals.md)
 - [A crowd is still late when most servers die, and collapses on a starved host](a-crowd-is-late-or-collapses.md)
 - [A notice that a mailbox drops is not made up until the next round](a-dropped-notice-waits-for-the-next-round.md)
+- [A host that was paired again leaves its browsers](a-host-that-was-paired-again-leaves-its-browsers.md)
 - [A removed device's late edit can still apply, and is then in doubt](a-late-edit-can-still-apply.md)
 - [Damage to both copies of an act or a seal cost more than was in them](a-lost-sector-can-cost-a-sole-device-more.md)
 - [After some 60 renewals, a newcomer is not told that it is suspended](a-newcomer-beyond-the-welcome-is-not-told.md)
@@ -26,6 +27,8 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A thief's word in an earlier store passes a stranger's slot off as the folder's own](an-earlier-store-claims-anothers-link-key.md)
 - [An edit can expire early behind a large backlog](an-edit-expires-early-behind-a-large-backlog.md)
 - [An edit takes up to two hours if only the outer mailboxes deliver](an-edit-is-late-through-the-outer-mailboxes.md)
+- [An edit waits if its reader removes the keeper](an-edit-waits-if-its-reader-removes-the-keeper.md)
+- [A device can be cut off when its only servers were offered under keys that are renewed](an-ended-offer-can-strand-a-device.md)
 - [An idle device spends more than its budget while a peer is away](idle-budget-is-missed-while-a-peer-is-away.md)
 - [Left edits are missing, with the doubt `no-key`, after both devices are put back](left-edits-stay-without-a-key-after-restores.md)
 - [One address can use up a month's traffic, and could fill a small disk](one-address-uses-up-a-month-or-a-small-disk.md)
@@ -554,6 +557,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [A key pasted at a hidden prompt ran on into the shell](a-paste-runs-on-into-the-shell.md)
 - [Beside two running copies, a peer is late to call their edit synced](a-peer-beside-two-copies-is-late-to-call-an-edit-synced.md)
 - [A peer waited for edits that a restore had lost](a-peer-waits-for-edits-that-a-restore-lost.md)
+- [A phone could not follow a move that it missed](a-phone-could-not-follow-a-move-that-it-missed.md)
 - [A piece of an erased snapshot never reached the attic](a-piece-of-a-forgotten-checkpoint-missed-the-attic.md)
 - [A purge accepted after a move erases an old value that it never saw](a-purge-accepted-after-a-move-erases-an-unseen-old-value.md)
 - [After damage, a purge before the refill reused a revision's number](a-purge-before-the-refill-reused-a-number.md)
@@ -581,6 +585,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [A recovered device asked the owner about a phone that had heard of its removal](a-removed-stranger-leaves-only-its-admission.md)
 - [Removing a stolen device made its remover deaf to its own removal](a-remover-is-deaf-to-its-own-removal.md)
 - [After crossed `servers set`, a renewal changed the list, and `sync` exited 0 without an edit](a-renewal-flips-crossed-lists.md)
+- [Renewing the device that serves its vault cut the others off](a-renewed-home-server-strands-its-devices.md)
 - [A synced password vanished if it was replaced, and its device then removed](a-replaced-held-value-is-listed-nowhere.md)
 - [A restore, a purge of the history and a move drop an old value](a-restore-a-purge-and-a-move-drop-a-value.md)
 - [A restored device writes over the edit that it had left in the mailboxes](a-restored-device-overwrites-its-left-edit.md)
@@ -761,6 +766,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [One lost act cost a folder, or its peer](one-lost-act-cost-a-folder.md)
 - [One lost file in Chromium's profile kept the vault from opening, or from syncing](one-lost-file-of-chromium-locks-the-vault.md)
 - [Once any peer had answered, `sync` needed no mailbox](one-peers-answer-excuses-unread-mailboxes.md)
+- [A server on one port helped with no hole punching, and failed `list probe`](one-port-punches-no-holes.md)
 - [One purged history blocked the undo of a whole folder](one-purged-history-blocks-the-undo-of-a-folder.md)
 - [One rotted attachment stopped every backup](one-rotted-attachment-stopped-every-backup.md)
 - [Ordinary addresses were hidden as tokens](ordinary-addresses-are-hidden.md)
@@ -785,6 +791,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [A `renew` during an `invite` paired a device whose `join` failed](renew-during-an-invite-accuses-an-onlooker.md)
 - [`renew --name` was refused in a vault of 32 devices](renew-with-a-name-is-refused-in-a-full-vault.md)
 - [A renewal while the peer is away ends a restored device's doubt](renew-with-a-peer-away-ends-the-doubt.md)
+- [Restart did nothing on a first visit](restart-did-nothing-on-a-first-visit.md)
 - [`restore` says that a record is not in the trash, once its path is used again](restore-misses-a-record-whose-path-is-used-again.md)
 - [A revoked token went on working](revoked-token-goes-on-working.md)
 - [A device erased without looking for rot in its attachments](rot-in-an-attachment-is-not-looked-for.md)
@@ -823,6 +830,8 @@ Each of these has the argument why no program could do better, a second reading 
 - [`--clip` wiped an image, and an old `wl-copy` wrote the secret to disk](the-clipboard-loses-an-image-or-writes-a-secret.md)
 - [The daemon said "locked", kept its keys, and paired a newcomer](the-daemon-says-locked-and-keeps-its-keys.md)
 - [The editor hid a conflict, or made a false one](the-editor-hides-or-invents-a-conflict.md)
+- [The first lookup of a site left out a warning, and named the wrong device](the-first-lookup-leaves-out-a-warning.md)
+- [The hunt for mailboxes shook hands in a crowd](the-hunt-shakes-hands-in-a-crowd.md)
 - [The lab guessed that a warning of a silent peer had been withdrawn](the-lab-guessed-that-a-warning-was-withdrawn.md)
 - [After a move, the old paper key opened the files of a damaged store](the-old-paper-key-opens-damaged-files.md)
 - [After a move, the old paper key opened `moved-from` and its damaged files](the-old-paper-key-opens-the-vault-that-was-left.md)
@@ -845,10 +854,12 @@ Each of these has the argument why no program could do better, a second reading 
 - [The paper key missed a value that a purge took beside a false snapshot](the-paper-key-missed-a-value-beside-a-false-snapshot.md)
 - [The probe passes a mailbox that refuses every deposit](the-probe-passes-a-full-mailbox.md)
 - [The ssh-agent signed with a passkey's private key, and listed one key twice](the-ssh-agent-signs-with-a-passkey.md)
+- [The web app overlooked the owner's own servers](the-web-app-overlooked-own-servers.md)
 - [The year benchmark waited for a password that its device could not get](the-year-benchmark-waits-for-a-password-it-cannot-get.md)
 - [A pasted one-time-code key gave wrong codes](totp-misreads-a-pasted-key.md)
 - [Two upgraded devices that took turns each told the owner to upgrade the other](turns-stay-local-only-after-an-upgrade.md)
 - [Two logins of one path share their fields, if their addresses are in different fields](twins-with-no-address-in-conflict-share-fields.md)
+- [Two mailboxes hand each other the turn for attachments](two-mailboxes-hand-each-other-the-turn.md)
 - [One site was offered another's password](two-sites-logins-merge.md)
 - [Two clocks that are equally slow delete the attic at once](two-slow-clocks-end-the-attic.md)
 - [Two updates of one login from the browser conflict with each other](two-updates-from-the-browser-conflict.md)
