@@ -62,17 +62,24 @@ To understand today's design, start with these:
 | | [crowd](crowd.md) | input before timers, the muster, and what a return still costs |
 | | [taking-turns](taking-turns.md) ‡ | what devices that are never online together still wait for |
 | | [first-sync](first-sync.md) | a newcomer, and any transfer, on a fast and distant link |
+| | [a-head-start](a-head-start.md) | sending the vault behind the welcome |
+| | [compressing-bulk](compressing-bulk.md) | what may enter a compressor |
+| | [a-start-with-many-edits](a-start-with-many-edits.md) | why 1,000 missed edits are no quicker |
+| | [one-keeper](one-keeper.md) | one device leaves an absent peer's backlog, and the others add to it |
+| | [less-for-each-return](less-for-each-return.md) | quiet word, and what a return still costs a mailbox |
 | | [floors](floors.md) ‡ | costs that we took for floors; **overturned** by crowd and datagrams |
 | | [jams](jams.md) ‡ | where a slow link's bytes went, and why an act now crosses it once |
 | | [envelopes](envelopes.md) | one message format with no handshake |
 | | [relay-copies](relay-copies.md) †, [mailbox-watching](mailbox-watching.md) † ‡ | why a device uses two relays and three mailboxes at once |
 | | [bulk-sources](bulk-sources.md) | fetching an attachment from one source or three |
+| | [scouting-before-a-trial](scouting-before-a-trial.md) | why a transfer no longer hops between paths |
 | | [redials](redials.md) | how often a device dials servers that are down or crowded |
 | | [storms](storms.md) † | every device returning at once |
 | | [push](push.md) | waking a sleeping phone |
 | | [roundups](roundups.md), [chatter](chatter.md) | **replaced** by exchange: who told whom after an edit in version 1 |
 | Networks | [direct-links](direct-links.md) | finding a peer, and when to link |
 | | [changing-networks](changing-networks.md) | a new address, and waking from sleep |
+| | [one-burst-for-each-keep-alive](one-burst-for-each-keep-alive.md) | an idle phone's radio |
 | | [gateways](gateways.md) | relays that carry datagrams and connections for devices with no UDP |
 | | [datagrams](datagrams.md), [datagrams-on-the-device](datagrams-on-the-device.md) | sealed datagrams, tickets and leases, and the transports that lost |
 | | [liveness](liveness.md), [idle-behind-proxies](idle-behind-proxies.md) | noticing dead connections cheaply |
@@ -82,6 +89,7 @@ To understand today's design, start with these:
 | | [server-lists](server-lists.md) | lists that vaults follow |
 | | [the-server-list](the-server-list.md) | the list's version 3: weights, vouching, anchors and differences. It is not built |
 | | [one-port](one-port.md) | relay, mailbox and browsers on one port; certificates, proxies and small hosts |
+| | [the-keeper](the-keeper.md) | a pool that keeps itself: registration, probes, and telling a server's fault from the keeper's |
 | | [a-server-at-home](a-server-at-home.md) | a daemon that runs its vault's own server |
 | | [relay-event-loop](relay-event-loop.md) | goroutines or epoll |
 | | [mailbox-store](mailbox-store.md), [mailbox-tail](mailbox-tail.md), [mailbox-signatures](mailbox-signatures.md) | the mailbox's commit, compaction and signing |

@@ -131,3 +131,33 @@ A cell has a folder's MB; the ms to open, unlock and read; and all traffic in MB
 Ending deposits for a device that has long been silent would save most of that, but it could then not catch up from a mailbox alone. That was not built. The same count found [a bug](bugs/a-sync-leaves-a-purges-snapshot-behind.md), whose cost is in these figures.
 
 The clock steps only between visits, mailboxes restart daily, and no daemon ran, so idle traffic is not included.
+
+## The manual's tables of slow links, for 0.6.0
+
+The manual had these until [the link benchmark](the-link-benchmark.md) replaced them. They are of `9b685fe3`.
+
+Their records were random filler.
+
+| 150 ms round trip, 3,000 records | Keystead (worst run) | 0.5.0 | Baseline | git | Syncthing |
+|---|---|---|---|---|---|
+| Start with one missed edit | **0.19 s** (0.20) | 0.48 | 0.78 | 0.95 | 2.5 |
+| Start with 1,000 | 1.53 s (1.55) | **1.45** | 1.65 | 2.7 | 11 |
+| A first sync, with pairing for Keystead | 2.2 s (2.3) | **1.9** | 2.4 | 2.1 | 19 |
+| 256 kbit/s: a password saved 5 s after a 2 MB attachment | 0.7 s (0.8) | 0.4 | 4.1 | 64 | 61 |
+| 256 kbit/s: start with 2,200 new records | 48 s (54) | 46 | 132 | **40** | 50 |
+| 1 Mbit/s: 3 MB from the phone to four devices | 28.5 s (28.6) | **27.7** | 188 | **27.7** | 101 |
+
+The password's time varies from 0.3 to 0.8 s in 0.5.0. The link sets the last two rows: their bytes alone need 45 s and 27 s. A first sync takes two round trips more than in 0.5.0, one of them to leave word in the mailboxes.
+
+Nothing was tuned for the next link and vault. The command is the whole of `keystead sync`, with no daemon.
+
+| 260 ms, 11,000 records, in seconds | Daemon | Library | Command | git | Syncthing |
+|---|---|---|---|---|---|
+| Start with one missed edit | 0.30 | **0.28** | 1.0 | 1.7 | 3.5 |
+| Start with 340 | **2.2** | **2.2** | 2.4 | 4.7 | 11 |
+| A first sync | | 4.3 | 4.5 | **4.1** | 114 |
+| 700 kbit/s: a password behind 4.5 MB | **0.3** | | | 56 | 52 |
+| 700 kbit/s: 3,100 new records | 28 | 30 | 29 | **23** | 57 to 143 |
+| 3.3 Mbit/s: 7 MB to four devices | 24 | 26 | 26 | **23** | 74, one run |
+
+On shared cores, 2 MB reached four readers 600 ms away in 11 s (0.5.0: 56), and went into mailboxes whose fsync takes 300 ms in 6 s (64).

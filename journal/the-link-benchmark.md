@@ -39,3 +39,30 @@ Both measured 9a759ccc. The study had five cores of a busy machine. These runs s
 | A save as the address changes | 2.1 s, and 3.4 at worst | 1.5 s, and 3.1 |
 
 One difference of method: a start is timed from before the program's launch, and so includes `nsenter`.
+
+## Three alternating runs
+
+9a759ccc and then f49e044c, three times, on an idle machine with 32 cores, with seed 7, which nobody had tuned on. All jobs but the listing ran at once. Each figure is a run's median.
+
+| Job | 9a759ccc | f49e044c |
+|---|---|---|
+| One missed edit, s | 0.171, 0.170, 0.171 | 0.167, 0.169, 0.172 |
+| 1,000 missed | 1.54, 1.57, 1.55 | 1.55, 1.55, 1.54 |
+| First sync | 2.26, 2.21, 2.21 | 1.34, 1.35, 1.35 |
+| Git's, in the same runs | 1.80, 1.75, 1.78 | 1.83, 1.73, 1.79 |
+| First sync, lossy | 3.58, 3.82, 3.64 | 2.21, 2.36, 2.03 |
+| Git's | 2.33, 2.62, 2.36 | 3.27, 2.53, 2.90 |
+| 2,200 records; git with encryption took 17.7 to 17.8 | 19.8, 19.8, 19.6 | 8.4, 8.6, 8.6 |
+| Lossy | 21.1, 21.7, 23.0 | 8.8, 9.7, 9.1 |
+| 3 MB up | 31.4, 36.5, 33.8 | 27.0, 27.0, 27.4 |
+| Lossy | 47.3, 35.2, 34.6 | 30.6, 30.7, 29.9 |
+| The address changes: the worst of four | 2.60, 2.57, 2.79 | 0.47, 0.47, 0.47 |
+| A save on waking | 4.46, 4.64, 4.51 | 0.39, 0.38, 0.39 |
+| A save beside a device 3,000 behind: the worst of three | 8.59, 8.61, 8.62 | 1.34, 1.35, 1.19 |
+| Its processor time, ms; with nobody absent | 144, 151, 141; 54, 53, 48 | 152, 152, 155; 61, 57, 63 |
+| 3 of 5 asleep, kB | 24.9, 27.5, 27.1 | 16.0, 15.7, 15.7 |
+| `List`, ms | 389, 442, 412 | 124, 97, 105 |
+| Autofill, ms | 230, 228, 207 | 71, 69, 74 |
+
+One thing got worse: a wake that saves takes 8 ms more of the processor, with or without an absent device. I did not trace that.
+Two figures were lost to my own script: the job with 32 devices outlasted its limit on both commits, and a filter dropped the worst wake's bytes.

@@ -15,15 +15,18 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [What a thief wrote after an unreadable edit stays on disk, though it is purged](S3-edits-after-a-rubbish-key-stay-on-disk.md)
 - [Beside a hung mailbox, `sync` ended before it met a stranger](W2-a-short-sync-never-meets-a-stranger.md)
 - [A program started by `run` no longer ignores the signals that its caller ignored](W8-run-resets-ignored-signals.md)
+- [A check-in drops a left edit before it is uploaded again](a-check-in-drops-a-left-edit.md)
 - [A crowd is still late when most servers die, and collapses on a starved host](a-crowd-is-late-or-collapses.md)
 - [A notice that a mailbox drops is not made up until the next round](a-dropped-notice-waits-for-the-next-round.md)
 - [A host that was paired again leaves its browsers](a-host-that-was-paired-again-leaves-its-browsers.md)
 - [A removed device's late edit can still apply, and is then in doubt](a-late-edit-can-still-apply.md)
 - [Damage to both copies of an act or a seal cost more than was in them](a-lost-sector-can-cost-a-sole-device-more.md)
 - [After some 60 renewals, a newcomer is not told that it is suspended](a-newcomer-beyond-the-welcome-is-not-told.md)
+- [A restored folder that is removed and paired again does not read its old slot](a-rejoined-folder-does-not-read-its-old-slot.md)
 - [A shed dial makes an edit late](a-shed-dial-makes-an-edit-late.md)
 - [A removed device under new keys can fail a newcomer's `sync` for a week](a-thief-poses-as-a-stranger.md)
 - [A thief can use up a vault's identities](a-thief-uses-up-the-identities.md)
+- [A disk that goes back to 0.7.0 writes over what 0.8.0 had left in its slot](an-earlier-release-overwrites-a-left-edit.md)
 - [A thief's word in an earlier store passes a stranger's slot off as the folder's own](an-earlier-store-claims-anothers-link-key.md)
 - [An edit can expire early behind a large backlog](an-edit-expires-early-behind-a-large-backlog.md)
 - [An edit takes up to two hours if only the outer mailboxes deliver](an-edit-is-late-through-the-outer-mailboxes.md)
@@ -469,7 +472,6 @@ Each of these has the argument why no program could do better, a second reading 
 - [A browser's update missed a record that had been merged with its twin](a-browser-update-misses-a-merged-record.md)
 - [A busier device's edits pass for the newest](a-busier-devices-edits-pass-for-the-newest.md)
 - [A cancelled `ReceivePush` returns before it has let go of the folder](a-cancelled-wake-keeps-the-folder.md)
-- [A check-in drops a left edit before it is uploaded again](a-check-in-drops-a-left-edit.md)
 - [A checkpoint changes whether undo deletes a record again](a-checkpoint-changes-whether-undo-deletes-again.md)
 - [A checkpoint put an accepted value back in conflict](a-checkpoint-revives-an-accepted-value.md)
 - [A site that was cleared during a save stalled the vault for a minute, or left every later call in doubt](a-cleared-site-stalls-a-save-for-a-minute.md)
@@ -577,7 +579,6 @@ Each of these has the argument why no program could do better, a second reading 
 - [A recovery that names no signer took a thief's backup](a-recovery-with-no-signer-takes-any-backup.md)
 - [A device that was refilled kept a false doubt](a-refilled-device-keeps-a-false-doubt.md)
 - [At a very small quota, a deposit that was refused is sent again for ever](a-refused-deposit-is-sent-again-for-ever.md)
-- [A restored folder that is removed and paired again does not read its old slot](a-rejoined-folder-does-not-read-its-old-slot.md)
 - [A finding's `remedy` is not the step that its `next` names](a-remedy-is-not-the-next-step.md)
 - [A removal held its target's stranded edits](a-removal-held-its-targets-stranded-edits.md)
 - [A removal said nothing of what the thief had changed](a-removal-hid-what-the-thief-had-changed.md)
@@ -647,7 +648,6 @@ Each of these has the argument why no program could do better, a second reading 
 - [A sync left an attachment in one mailbox only](an-attachment-is-left-in-one-mailbox.md)
 - [An awaited attachment was called not found](an-awaited-attachment-is-called-not-found.md)
 - [A follower's purge is dropped if the new vault has never had the record](an-earlier-followers-purge-is-dropped.md)
-- [A disk that goes back to 0.7.0 writes over what 0.8.0 had left in its slot](an-earlier-release-overwrites-a-left-edit.md)
 - [A thief's word in an earlier store hid a sleeper's slot](an-earlier-store-hides-a-sleepers-slot.md)
 - [An ended passphrase opened the damaged files](an-ended-passphrase-opened-the-damaged-files.md)
 - [An unlock key that has been ended still opens the vault that a move left](an-ended-unlock-key-opens-the-vault-that-was-left.md)

@@ -1,6 +1,8 @@
 # A check-in drops a left edit before it is uploaded again
 
-State: fixed
+State: open
+
+The case that was found is fixed. What stays, below, has no test.
 
 **Found by** the harness of [restores on real programs](../a-slot-is-left-only-when-all-is-kept.md), in one run of 88.
 

@@ -1,6 +1,8 @@
 # A restored folder that is removed and paired again does not read its old slot
 
-State: fixed
+State: open
+
+The case that was found is fixed. What stays, below, has no test.
 
 **Found by** a model tester, on the real programs.
 

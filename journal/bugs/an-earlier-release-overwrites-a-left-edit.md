@@ -1,6 +1,8 @@
 # A disk that goes back to 0.7.0 writes over what 0.8.0 had left in its slot
 
-State: fixed
+State: open
+
+The case that was found is fixed. What stays, below, has no test.
 
 **Found by** a model tester, on the real programs.
 
