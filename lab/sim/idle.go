@@ -33,9 +33,28 @@ func (i *idleness) count(c *conn, m wire.Message) {
 	}
 }
 
+// endless is far more messages than any device needs to settle. Two that never stop would take an hour of real time to be found out.
+const endless = 10_000
+
+// dieDown lets an hour pass, unless a device will not stop.
+func (w *world) dieDown() {
+	before := map[*device]int{}
+	for _, d := range w.devices {
+		before[d] = d.idleness.messages
+	}
+	for range 60 {
+		w.env.Elapse(time.Minute)
+		for _, d := range w.devices {
+			if sent := d.idleness.messages - before[d]; sent > endless {
+				env.Fail("silence", "%s has sent %d messages with nothing to do", d.Name, sent)
+			}
+		}
+	}
+}
+
 // idle lets retries die down, and then requires near silence for an hour.
 func (w *world) idle(budget int) {
-	w.env.Elapse(time.Hour)
+	w.dieDown()
 	// A newcomer waits that long for a sponsor that has gone. What it then hands over is news, and no retry.
 	if slices.ContainsFunc(w.devices, func(d *device) bool { return d.running() && d.Core.Replica.Joining() }) {
 		w.env.Elapse(time.Hour)
