@@ -1305,3 +1305,10 @@ With that fixed, the line stayed whole, and all five values were in the history.
 ## A virtual clock beside a real watch
 
 `webdevice`'s tests hung once a device began to watch the machine's addresses, since a virtual clock waits for that socket. They now use fixed addresses, as those in `test` do. No assertion changed. It has had no second reader.
+
+## Two edits in one step
+
+`muster-with-slow-liars` gave a waking device 30 s for one edit, and expected another author's in that same step. They are two parts, fetched a round trip apart if no deposit has both. That failed 7 of 100 seeds, and 3 of 100 on 0.7.0; in the one that was traced the second was 0.1 s away.
+It now gives the first 15 s, and the second 1 s more. That passes 200 seeds.
+
+The simulator's `idle` has one more check: it fails a device that sends 10,000 messages while retries should die down. A planted bug made two copies chatter so hard that the hour would have taken about as long in real time.
