@@ -1295,12 +1295,12 @@ This has had no second reader.
 
 ## A stored restore that crossed a purge
 
-The story `restore` of release 0.5.0 expected two values in `held`. [They now join the history](reserves-only-join-the-history.md), so it expects the same two there, and nothing held. It has had no second reading.
+The story `restore` of release 0.5.0 expected two values in `held`. [They now join the history](reserves-only-join-the-history.md), so it expects nothing held. A second reader, a model, found that merely looking for the two there was looser, so the record's whole history is now compared.
 
 ## A broken line that rested on a bug
 
 `upgraded-with-a-broken-line-asks-the-owner` needs a purge that erases the edit between two values. Its purge had not seen that edit, and erased it only by [a bug](bugs/a-purge-by-a-clock-erases-what-it-never-saw.md).
-With that fixed, the line stayed whole, and all five values were in the history. The purging device now sees the edit first. The expectations are the same, and hold in 12 seeds. It has had no second reading.
+With that fixed, the line stayed whole, and all five values were in the history. The purging device now sees the edit first. The expectations are the same, and hold in 12 seeds. A second reader, a model, found it as strict.
 
 ## A virtual clock beside a real watch
 
@@ -1312,3 +1312,11 @@ With that fixed, the line stayed whole, and all five values were in the history.
 It now gives the first 15 s, and the second 1 s more. That passes 200 seeds.
 
 The simulator's `idle` has one more check: it fails a device that sends 10,000 messages while retries should die down. A planted bug made two copies chatter so hard that the hour would have taken about as long in real time.
+
+A second reader, a model that ran nothing, found both stricter than before.
+
+## Other changes that this reader found as strict
+
+- `TestTheCapIsAnnouncedBehindAProxy` wants a ticket, and `replicatest.LargeFolder` has names that do not compress.
+- The tests of `app/webdevice` use fixed addresses, since the watch for new ones stalled their virtual clock.
+- The phone in `test/browser` declares its storage persistent, since its word would otherwise no longer count.

@@ -24,7 +24,7 @@ type ending struct {
 	devices   []string
 	passwords map[string]string // where they differ from firstPasswords; empty if the record is purged
 	held      []string
-	past      []string // some of the values that are only in the history
+	past      []string // if given, the whole history of bank
 }
 
 var firstPasswords = map[string]string{"bank": "bank-2", "mail": "mail-1", "shop": "shop-1", "junk": "junk-1"}
@@ -61,7 +61,7 @@ var endings = map[string]ending{
 	},
 	"restore": {
 		devices: []string{"laptop", "nas"}, passwords: map[string]string{"bank": ""},
-		past: []string{"bank @file/codes=14 bytes, SHA-256 " + fmt.Sprintf("%x", sha256.Sum256([]byte("recovery codes"))), "bank password=bank-2"},
+		past: []string{"bank @file/codes=14 bytes, SHA-256 " + fmt.Sprintf("%x", sha256.Sum256([]byte("recovery codes"))), "bank @state=deleted", "bank @state=kept", "bank password=bank-1", "bank password=bank-2"},
 	},
 	"waiting": {devices: []string{"nas", "desk", "phone"}, passwords: map[string]string{
 		"desk/local": "after the recovery", "nas/local": "has heard none of it", "phone/local": "paired after the backup",
@@ -162,10 +162,8 @@ func (f *storedStory) expectEnding(all []*device) {
 		if !maps.Equal(got, want) || !slices.Equal(now.Held, f.held) {
 			f.Errorf("%s shows %q and holds %q, want %q and %q", name, got, now.Held, want, f.held)
 		}
-		for _, line := range f.past {
-			if !slices.Contains(now.Past, line) {
-				f.Errorf("%s has no %q in its history", name, line)
-			}
+		if past := slices.DeleteFunc(slices.Clone(now.Past), func(line string) bool { return !strings.HasPrefix(line, "bank ") }); f.past != nil && !slices.Equal(past, f.past) {
+			f.Errorf("%s has %q in the history, want %q", name, past, f.past)
 		}
 		if s := f.status(d); s.Head != f.status(all[0]).Head || s.LocalOnly+s.Unreadable+s.MissingChunks > 0 || found(d, "disputed") != nil {
 			f.Errorf("%s is not in step: %+v", name, s)

@@ -5,7 +5,9 @@ State: open
 **Found by** a model, with [random scripts of commands](../a-model-of-every-command.md) in memory.
 
 **How it shows now.** About one fresh script in 70,000 fails, most of them dense. [The last sweeps](../reserves-only-join-the-history.md#fresh-sweeps) have the counts, and [an earlier entry](../causes-of-rejected-scripts.md) the causes.
-No open sample loses or revives a value. The last two that did [are ended by a wait](a-restore-a-purge-and-a-move-drop-a-value.md).
+The last two samples that lost a value or failed to hold one [are ended by a wait](a-restore-a-purge-and-a-move-drop-a-value.md).
+With that, 1,002,000 fresh scripts from seed 300000001, half of them dense, failed 21 times: 15 `housekeeping`, 3 `twice`, and one each of `trash`, `displaced` and `revived`. None was `lost` or `unpurged`.
+In the `revived` one, three undos cross a purge of the history, and two purged passwords end in conflict where a later one should be current. It fails on the earlier code too, is an open sample, and is not traced.
 In the others a record is in conflict where it should be in the trash, or once the reverse. It has the wrong one of two paths, a conflict shows its other side, or an old value that was accepted is held again.
 Most take an acceptance of part of an edit, or a purge of the history that has erased the marks which order a delete and an edit. Long runs still find a wrong value in some 300,000 scripts.
 
