@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/autofill"
 	"keystead.example/keystead/internal/app/daemon"
 	"keystead.example/keystead/internal/app/ops"
 )
@@ -39,7 +40,7 @@ type host struct {
 // session lasts from one swap of keys to the next.
 type session struct {
 	*sealer
-	given map[string]given // by UUID; only the queue's worker uses it
+	given map[string]autofill.Given // by UUID; only the queue's worker uses it
 
 	// The host's mu guards the rest.
 	key     []byte // with which the browser last proved itself
@@ -136,7 +137,7 @@ func (h *host) begin(c call) {
 		return
 	}
 	h.endCeremonies(errCanceled)
-	h.session = &session{sealer: sealer, given: map[string]given{}}
+	h.session = &session{sealer: sealer, given: map[string]autofill.Given{}}
 	h.send(reply)
 }
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/autofill"
 	"keystead.example/keystead/internal/app/daemon"
 	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/app/page/origin"
@@ -273,7 +274,7 @@ func TestEveryDoubtPutsANoticeFirst(t *testing.T) {
 		{doubted(keystead.DoubtBehind), "device is behind"},
 	} {
 		c.record.Fields = bankLogin
-		entries := entriesOf(offersOf(c.record), time.Now())
+		entries := entriesOf(autofill.OffersOf(c.record), time.Now())
 		sure := len(entries) == 1 && entries[0].Name == ""
 		warned := len(entries) == 2 && entries[0].Password == "" && entries[1].Name == "["+c.want+"] "
 		if sure != (c.want == "") || warned == sure {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/autofill"
 	"keystead.example/keystead/internal/app/daemon"
 	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/app/passkey"
@@ -41,7 +42,7 @@ func (v vault) passkeys(party string) (found []storedKey, _ error) {
 			return nil, err
 		}
 		if key, err := passkey.Read(r.Fields); err == nil && !r.Archived {
-			found = append(found, storedKey{r, key, recordDoubt(r, passkey.IsField)})
+			found = append(found, storedKey{r, key, autofill.RecordDoubt(r, passkey.IsField)})
 		}
 	}
 	return found, err
@@ -61,7 +62,7 @@ func (y *ceremony) signIn() (none passkey.Credential, _ error) {
 		return none, y.refuseOnceAllowed("tell "+y.Origin+" that the vault has no passkey for it", errNoLogins)
 	}
 	for _, s := range offered {
-		question.Options = append(question.Options, daemon.Option{Path: s.record.Path, User: pathPart(passkey.User(s.record.Fields)), Doubt: s.doubt})
+		question.Options = append(question.Options, daemon.Option{Path: s.record.Path, User: autofill.PathPart(passkey.User(s.record.Fields)), Doubt: s.doubt})
 	}
 	consent, err := y.askOwner(request, question)
 	if err != nil {
@@ -94,7 +95,7 @@ func (y *ceremony) register() (none passkey.Credential, _ error) {
 	}
 	request.User = fmt.Sprintf("%.*s", maxUserName, request.User)
 	// With a number in place of the random part, two devices that are apart would take the same path.
-	path := defaultFolder + "/" + request.Party() + "/" + strings.TrimSpace(pathPart(request.User)+" ("+requestName(PasskeyKind)+")")
+	path := autofill.DefaultFolder + "/" + request.Party() + "/" + strings.TrimSpace(autofill.PathPart(request.User)+" ("+requestName(PasskeyKind)+")")
 	consent, err := y.askOwner(request.Request, daemon.Approval{What: "make a passkey for " + y.Origin, Saves: path})
 	if err != nil {
 		return none, err
@@ -128,14 +129,4 @@ func AwaitBackup(ctx context.Context, vault ops.Caller, path string) (keystead.R
 			return r, err
 		}
 	}
-}
-
-// isOnlyPasskey reports whether a record has a passkey, and nothing to fill in but a name. It would crowd out the site's login.
-func isOnlyPasskey(r keystead.Record) bool {
-	for name, value := range r.Fields {
-		if value != "" && isFilled(name) && name != "username" {
-			return false
-		}
-	}
-	return r.Fields[passkey.FieldParty] != "" && len(r.Conflicts)+len(r.Held) == 0
 }

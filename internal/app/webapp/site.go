@@ -23,8 +23,10 @@ import (
 	"keystead.example/keystead/internal/release"
 )
 
+// Files has the app's own, in the folder web. The extension borrows some.
+//
 //go:embed web
-var own embed.FS
+var Files embed.FS
 
 // The files that package wasmbuild makes.
 const (
@@ -60,7 +62,7 @@ func New(built fs.FS, host string) (*Site, error) {
 		return nil, ErrNotBuilt
 	}
 	s := &Site{files: map[string]file{}}
-	for _, layer := range []embed.FS{page.Files, scripts.Files, own} {
+	for _, layer := range []embed.FS{page.Files, scripts.Files, Files} {
 		entries, _ := layer.ReadDir("web") // Embedded files cannot fail.
 		for _, entry := range entries {
 			data, _ := layer.ReadFile("web/" + entry.Name())

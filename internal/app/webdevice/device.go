@@ -59,6 +59,7 @@ func New(ctx context.Context, o keystead.Options, persistent bool) *Device {
 	page.Offer(d.server, "unlock-by-key", false, d.unlockByKey)
 	page.Offer(d.server, "new-unlock-key", true, d.newUnlockKey)
 	page.Offer(d.server, "remove-unlock-key", false, d.removeUnlockKey)
+	d.offerSites()
 	d.news.Publish(page.Event{Phase: "starting"})
 	go func() { _ = d.Start(ctx) }() // The news says why it failed.
 	return d

@@ -1,0 +1,115 @@
+package autofill
+
+import (
+	"encoding/json"
+	"errors"
+	"strings"
+	"testing"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/ops"
+	"keystead.example/keystead/internal/labhook"
+)
+
+// The native host's tests cover the conflicts and updates that the two share.
+
+const bank = "https://bank.example/login"
+
+type rig struct {
+	*testing.T
+	Chooser
+	vault *keystead.Vault
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func newRig(t *testing.T) rig {
+	t.Parallel()
+	ctx := labhook.With(t.Context(), &labhook.Hooks{CheapKDF: true})
+	v, _, err := keystead.Create(ctx, keystead.Options{Dir: t.TempDir(), StateDir: t.TempDir()}, keystead.Setup{Name: "phone", Passphrase: []byte("a test passphrase")})
+	must(0, err)
+	t.Cleanup(func() { _ = v.Close() })
+	r := rig{t, Chooser{ctx, ops.Local{Vault: v}}, v}
+	r.put("Bank", "url", "bank.example", "username", "ann", "password", "first secret", "totp", "JBSWY3DPEHPK3PXP")
+	return r
+}
+
+func (r rig) put(path string, pairs ...string) {
+	set := map[string]string{}
+	for i := 0; i < len(pairs); i += 2 {
+		set[pairs[i]] = pairs[i+1]
+	}
+	must(r.vault.Put(keystead.Change{Path: path, Set: set}))
+}
+
+func (r rig) only(f Form) *Choice {
+	r.Helper()
+	list := must(r.List(f)).List
+	if len(list) != 1 {
+		r.Fatalf("the choices are %+v", list)
+	}
+	return &list[0]
+}
+
+func TestAListHasNoSecretAndAChoiceFillsOnlyItsOwnSite(t *testing.T) {
+	r := newRig(t)
+	r.put("Own page", "url", "http://127.0.0.1:61000", "password", "x")
+	r.put("Rule", "url", "bank.example", "password", "x", "never fill on", bank)
+	choice := r.only(Form{Address: bank})
+	if text := string(must(json.Marshal(choice))); strings.Contains(text, "secret") || strings.Contains(text, "JBSW") || !choice.HasCode {
+		t.Error(text)
+	}
+	if got := must(r.Fill(Form{Address: bank, Choice: choice})); got.Login != "ann" || got.Password != "first secret" || len(got.Code) != 6 {
+		t.Error(got)
+	}
+	for _, other := range []string{"https://firstbank.example", "https://bank.example.evil.example", "http://bank.example", "https://bank.example:8443", "http://127.0.0.1:61000"} {
+		f := Form{Address: other, Choice: choice, Password: "another"}
+		got, err := r.Fill(f)
+		if _, saveErr := r.Save(f); err == nil || saveErr == nil || got != (Filling{}) || must(r.List(f)).List != nil {
+			t.Errorf("%s got %+v: %v, %v", other, got, err, saveErr)
+		}
+	}
+	if _, err := r.Fill(Form{Address: bank}); err == nil {
+		t.Error("it filled with no choice")
+	}
+}
+
+func TestAChoiceEndsWithItsVersion(t *testing.T) {
+	r := newRig(t)
+	f := Form{Address: bank, Login: "ann", Password: "typed", Choice: r.only(Form{Address: bank})}
+	r.put("Bank", "password", "newer")
+	_, fillErr := r.Fill(f)
+	if _, err := r.Save(f); !errors.Is(err, errChanged) || !errors.Is(fillErr, errChanged) {
+		t.Fatal(err, fillErr)
+	}
+	if f.Choice = r.only(f); f.Choice.Saved {
+		t.Error("it is not saved yet")
+	}
+	must(r.Save(f))
+	if got := must(r.vault.Get("Bank")); got.Fields["password"] != "typed" || len(got.Conflicts) > 0 || !r.only(f).Saved {
+		t.Error(got)
+	}
+}
+
+func TestANewLoginIsSavedOnceAndWithItsSiteAlone(t *testing.T) {
+	r := newRig(t)
+	f := Form{Address: "https://shop.example/reset?token=1", Login: "a/b", Password: "typed"}
+	must(r.Save(f))
+	must(r.Save(f))
+	if got := must(r.vault.Get("web/shop.example/a_b")); got.Fields["url"] != "https://shop.example" || !r.only(f).Saved {
+		t.Error(got)
+	}
+}
+
+func TestWhatIsNotTextIsLeftOut(t *testing.T) {
+	r := newRig(t)
+	r.put("Bank", "password", "\xff")
+	if got := must(r.List(Form{Address: bank})); got.List != nil || !got.LeftOut {
+		t.Error(got)
+	}
+}
