@@ -1320,3 +1320,8 @@ A second reader, a model that ran nothing, found both stricter than before.
 - `TestTheCapIsAnnouncedBehindAProxy` wants a ticket, and `replicatest.LargeFolder` has names that do not compress.
 - The tests of `app/webdevice` use fixed addresses, since the watch for new ones stalled their virtual clock.
 - The phone in `test/browser` declares its storage persistent, since its word would otherwise no longer count.
+
+## The model keeps an undo's sides apart
+
+The model in `lab/edits` let one side of a conflict that an undo had put back replace the other's past, unless their values were equal. It now never does.
+That demands more current values after a second undo, and [found the same fault in the product](bugs/a-second-undo-drops-one-side-of-a-conflict.md). One sample that it had rejected passes. It has had no second reader.

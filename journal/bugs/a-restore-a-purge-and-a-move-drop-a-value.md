@@ -1,20 +1,15 @@
-# A restore, a purge of the history and a move drop an old value
+# A purge of the history and a move drop an old value
 
 State: fixed
 
 **Found by** `lab/edits`, twice in 349,000 scripts.
 
-**How it showed.** A device restores an old password, purges the history before the others have confirmed that, and then follows a move that saw neither. In one script the purged value, accepted again, was missing from the history. In the other the restored one was current and not also listed as held.
+**How it showed.** A device saves two passwords and passes them to a second. It purges the history, and both then follow a move that saw none of it. One device accepts both held passwords while another discards them. The older was then missing from the history, though an acceptance beats a discard.
 
-**Cause.** Not traced to a line. Both scripts need two writes of one value, and a move knows values by what they are.
+**Cause.** The purger can bring only the newer value, and the second follower brings the older. If the record's history had been purged before, a follower brings as a reserve each old value that nothing held replaces. It looked for that only among what it brought itself. A discard erases a reserve, whoever has accepted it.
 
-**Options.**
+**Fix** (`bringPast` in `records/moving/held.go`). It also looks at what earlier followers have brought.
 
-| The purge also waits for | Ends, of 14 open samples | Price |
-|---|--:|---|
-| Every save of this device | 4 | Changing a leaked password and purging the old one, which is the command's main use, would fail while any device is away |
-| **A save that puts back a value which the record has had** | these 2 | That alone waits |
+**A wrong guess.** Both samples restored an old value, so the first mend blamed two writes of one value, and had `purge --history` wait for such a save. That ended the samples and not the loss: with a plain save in place of the restore, the script failed again. That wait is gone.
 
-This is a refusal of the crossing, and not a better merge. A device that has forgotten the first write, by an earlier purge, does not wait.
-
-**Test.** Both scripts are in `lab/edits/testdata/mended.txt`, and failed before.
+**Test.** Three scripts in `lab/edits/testdata/mended.txt`, named `two followers bring one line of values`. Each failed without the fix and the wait; the one with plain saves needs no restore to wait for.

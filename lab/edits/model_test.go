@@ -263,8 +263,8 @@ func (v *verdict) without(of *event, key string) (gone, stay, back []*write) {
 	}
 	replaced := writeSet{}
 	for _, w := range slices.Concat(stay, back) {
-		// An undo that put back two equal values has not made one replace the other.
-		if w.putsBack != nil && slices.ContainsFunc(gone, func(g *write) bool { return g.by == w.by && g.value == w.value }) {
+		// An undo that put back two values has not made one replace the other.
+		if w.putsBack != nil && slices.ContainsFunc(gone, func(g *write) bool { return g.by == w.by }) {
 			w = w.putsBack
 		}
 		replaced.addLines(w.saw)

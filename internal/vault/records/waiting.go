@@ -53,29 +53,15 @@ func (c *Change) decision(saves map[uint64]bool) string {
 
 // AwaitRecord fails with ErrUnconfirmed while some paired device has not confirmed a decision about a record or its twins.
 // It also waits for other devices' saves, since a removal or a move could hold one and bring back what it had replaced.
-// This device's own are held only together with its purge, and it waits only for those that put back an old value. But if the record has discarded values, it waits for those too:
+// This device's own are held only together with its purge. But if the record has discarded values, it waits for those too:
 // such values can only be erased by writing the present one again, and that must not turn out to be another.
 func (s *State) AwaitRecord(r *Merged) error {
 	discarded := slices.ContainsFunc(s.WholeFamily(r).live, func(c *Change) bool {
 		return !c.Applied() && slices.ContainsFunc(c.AppendLive(nil), func(w Write) bool { return w.Content() || w.Key == codec.KeyPath })
 	})
 	return s.await(s.changesAbout(r), s.inRecord(r), func(c *Change) bool {
-		return discarded || s.Revocable != nil && s.Revocable(c.src.Origin) || r.putsBack(c)
+		return discarded || s.Revocable != nil && s.Revocable(c.src.Origin)
 	})
-}
-
-// putsBack reports whether a change saves a value that an earlier one had saved too, as a restore from the history does.
-// A move knows values by what they are, and could take the one write for the other.
-func (r *Merged) putsBack(c *Change) bool {
-	for w := range c.Writes() {
-		if w.Content() && !w.Unset() && !w.Erased() && slices.ContainsFunc(r.History(), func(other *Change) bool {
-			old, has := other.Find(w.Key)
-			return has && other != c && old.Same(w.Cell)
-		}) {
-			return true
-		}
-	}
-	return false
 }
 
 // AwaitErasures fails with ErrUnconfirmed while a removal may yet hold another device's purge or discard in a record. What

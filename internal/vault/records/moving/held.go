@@ -160,7 +160,7 @@ func (b *bringing) withoutOutdated(r *records.Merged, news []records.Write) []re
 }
 
 // bringPast takes out of some news the reserves that come alone, and if the first device had purged the record's history,
-// the old values that none of the rest replaces. It writes them as reserves, which are then held, and which only join the history if accepted.
+// the old values that nothing held replaces, whichever follower has brought that. It writes them as reserves, which are then held, and which only join the history if accepted.
 func (b *bringing) bringPast(r *records.Merged, news []records.Write) []records.Write {
 	if len(news) == 0 {
 		return news
@@ -168,8 +168,16 @@ func (b *bringing) bringPast(r *records.Merged, news []records.Write) []records.
 	there := b.to.Shown(r.ID())
 	purged := there != nil && there.Visible() && there.Heads(nil).HistoryPurged()
 	old, todo := map[records.Slot]bool{}, slices.DeleteFunc(slices.Clone(news), records.Write.Dead)
+	var held []records.Write
+	if purged {
+		held = b.heldThere(r)
+	}
 	for _, w := range news {
-		old[w.Slot()] = purged && w.Dead()
+		if slices.ContainsFunc(held, func(later records.Write) bool { return awaits(later, w) }) {
+			todo = append(todo, w)
+		} else {
+			old[w.Slot()] = purged && w.Dead()
+		}
 	}
 	for ; len(todo) > 0; todo = todo[1:] {
 		for p := range b.from.ParentsOf(todo[0].Of) {
@@ -275,13 +283,10 @@ func (b *bringing) acceptedReserves(drop records.Write) (ids []codec.ChangeID) {
 // bridge is for values that an earlier follower had replaced or purged, and so could not bring. Its held writes name those
 // by their old IDs. Each is held once more, in place of what this device brings.
 func (b *bringing) bridge(r *records.Merged, news []records.Write) {
-	first := b.to.Family(codec.FamilyOf(r.ID()))
-	if len(news) == 0 || first == nil {
+	if len(news) == 0 {
 		return
 	}
-	there := b.to.WholeFamily(first)
-	h := there.Heads(nil)
-	held := slices.Concat(there.Held(h), there.IdleRemovals(h)) // What a removal had replaced may only come now.
+	held := b.heldThere(r)
 	slices.SortStableFunc(held, func(x, y records.Write) int { return records.NewestFirst(y.Of, x.Of) })
 	for _, later := range held {
 		if b.made[later.Slot()] != nil { // by bridgeNow
@@ -290,7 +295,7 @@ func (b *bringing) bridge(r *records.Merged, news []records.Write) {
 		}
 		var ids []codec.ChangeID
 		for _, w := range news {
-			if later.Key == w.Key && later.Of.Names(w.Of.ID()) {
+			if awaits(later, w) {
 				ids = append(ids, b.made[w.Slot()]...)
 			}
 		}
@@ -298,6 +303,22 @@ func (b *bringing) bridge(r *records.Merged, news []records.Write) {
 			b.made[later.Slot()], news = []codec.ChangeID{b.hold(later, ids)}, append(news, later)
 		}
 	}
+}
+
+// heldThere returns what the new vault holds for a record and its twins.
+func (b *bringing) heldThere(r *records.Merged) []records.Write {
+	first := b.to.Family(codec.FamilyOf(r.ID()))
+	if first == nil {
+		return nil
+	}
+	there := b.to.WholeFamily(first)
+	h := there.Heads(nil)
+	return slices.Concat(there.Held(h), there.IdleRemovals(h)) // What a removal had replaced may only come now.
+}
+
+// awaits reports whether a held write of the new vault names a write of the old one, which its follower could not bring.
+func awaits(later, old records.Write) bool {
+	return later.Key == old.Key && later.Of.Names(old.Of.ID())
 }
 
 // bridgeNow is bridge for the counterparts of a write that this device has replaced, since that must end both.

@@ -1,6 +1,8 @@
 package undo
 
 import (
+	"slices"
+
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/codec"
 )
@@ -46,6 +48,21 @@ func (u *reverting) asUndone(w records.Write) records.Write {
 		}
 	}
 	return w
+}
+
+// apartFromUndone gives as its originals each write that an undo put back beside one that is being undone. That undo
+// had to replace the whole conflict, but neither side has replaced the other.
+func (u *reverting) apartFromUndone(staying records.Heads) (all records.Heads) {
+	for _, w := range staying {
+		originals := u.putBack.originals(w)
+		if originals == nil || !slices.ContainsFunc(u.heads.Of(w.Key), func(side records.Write) bool {
+			return side.Of.Source().Edit == w.Of.Source().Edit && u.undoes(u.asUndone(side))
+		}) {
+			originals = records.Heads{w}
+		}
+		all = append(all, originals...)
+	}
+	return all
 }
 
 // repeat notes that the undo writes a value again, and returns that.

@@ -223,7 +223,7 @@ func (u *reverting) planKey(key string) error {
 	if !whole && len(good) == 0 {
 		return u.notKept(key)
 	}
-	values := slices.Concat(good, u.unreplaced(earlier, good))
+	values := slices.Concat(good, u.unreplaced(earlier, u.apartFromUndone(good)))
 	slices.SortStableFunc(values, records.ShownFirst)
 	all := values
 	values = values.Distinct()
