@@ -126,8 +126,10 @@ func (all Doubts) qualify(err error) error {
 	return &DoubtError{err, all}
 }
 
-// Doubts is Status.Doubts, and much quicker. It goes by the records as they were last read, so call it after a listing.
+// Doubts is Status.Doubts, and much quicker, unless edits have come that nothing has read yet. While locked it goes by
+// the records as they were last read.
 func (v *Vault) Doubts() (all Doubts, err error) {
+	v.driver.CountRecords()
 	err = v.driver.View(func(c *core.Core) error {
 		all = doubtsOf(c, status.OfReads(c.Lacks()))
 		return nil

@@ -130,6 +130,39 @@ func testAReaderNoticesASwappedFolder(t *testing.T) {
 }
 
 // The first lookup in a large vault merges only some records. What the app then says of them must not depend on that.
+// A first read merges only its own record, and the vault's doubts are about all.
+func TestDoubtsAfterAFirstReadAreOfAllRecords(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		w := newWorld(t, 1, 0)
+		all := w.fleet(2)
+		laptop, phone := all[0], all[1]
+		w.set(laptop, "bank", "1")
+		w.set(laptop, "mail", "2")
+		w.converge(all...)
+		for _, d := range all {
+			d.Disconnect()
+		}
+		key, err := phone.NewUnlockKey()
+		w.ok(err)
+		w.set(phone, "card", "3")
+		_, err = phone.Move("card", "money")
+		w.ok(err)
+		_, err = laptop.Move("bank", "money")
+		w.ok(err)
+		phone.Lock()
+		w.ok(phone.ReadBundle(bytes.NewReader(w.bundleFrom(laptop))))
+
+		r := w.reader(phone, key)
+		defer r.Close()
+		_, err = r.Get("mail")
+		w.ok(err)
+		doubts, err := r.Doubts()
+		if w.ok(err); len(doubts) != 1 || doubts[0].Reason != keystead.DoubtRival {
+			t.Errorf("the doubts are %+v, and two records have one path", doubts)
+		}
+	})
+}
+
 func TestTheFirstLookupSaysAllThatTheSecondDoes(t *testing.T) {
 	for name, cross := range map[string]func(w *world, laptop, phone, thief *device){
 		"a rival": func(w *world, laptop, phone, _ *device) {

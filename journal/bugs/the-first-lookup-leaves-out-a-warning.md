@@ -11,6 +11,6 @@ State: fixed
 
 **Fix.** The lookup merges everything if the last counts have a held value or a rival, or if one of the site's logins has one, or a conflict's sides. Such a lookup costs what it did before, and the short one too.
 
-**What stays.** A new rival at a path that the site does not use is not warned of until all records are read. It cannot change the answer.
+**What stayed.** `Doubts` left out a new rival at a path that the site does not use. [That is fixed too](doubts-after-a-first-read-are-stale.md).
 
 **Tests.** Both cases of `TestTheFirstLookupSaysAllThatTheSecondDoes` failed before.

@@ -116,6 +116,18 @@ func (d *Driver) AwaitRecordsUntil(ctx context.Context) bool {
 	return err == nil
 }
 
+// CountRecords merges the records if their counts of held values and rivals may be out of date, as they are after a Glance.
+func (d *Driver) CountRecords() {
+	uncounted := false
+	_ = d.View(func(c *core.Core) error {
+		uncounted = c.Replica.Author() != nil && c.Replica.Current.Uncounted()
+		return nil
+	})
+	if uncounted {
+		_ = d.Read(func(*records.State) error { return nil }) // What keeps them from being read is a doubt itself.
+	}
+}
+
 // Glance is as in package aside.
 func (d *Driver) Glance(narrow records.Narrow, read func(*records.State)) bool {
 	c := d.coreToGlanceAt()
