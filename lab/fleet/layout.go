@@ -6,7 +6,6 @@ import (
 	"net"
 	"strconv"
 
-	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/lab/record"
 	"keystead.example/keystead/lab/workload"
@@ -131,8 +130,7 @@ func (p *placement) serverList() []byte {
 	if len(p.Servers) == 0 {
 		return nil
 	}
-	all := p.entries()
-	return (&serverlist.List{Relays: all[:p.Relays], Mailboxes: all[p.Relays:]}).Marshal()
+	return p.lightFleet().ServerList().Marshal()
 }
 
 func (p *placement) entries() []wire.Server {

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"math"
 	"net"
+	"net/netip"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -35,7 +37,27 @@ const (
 	assumedCores = 4
 )
 
-func (p *placement) lightFleet() *light.Fleet { return &light.Fleet{Plan: p.Plan, List: p.entries()} }
+func (p *placement) lightFleet() *light.Fleet {
+	f := &light.Fleet{Plan: p.Plan, List: p.entries()}
+	if p.Gateways {
+		f.WithoutUDP = light.ByGateway
+	}
+	return f
+}
+
+// edition lets gateways send to the run's own machines for servers, and to no other private address.
+func (p *placement) edition() (light.Edition, error) {
+	var allowed []netip.Prefix
+	for _, at := range p.servers {
+		addr, err := p.resolve(at)
+		if err != nil {
+			return light.Edition{}, err
+		}
+		allowed = append(allowed, netip.PrefixFrom(addr.Addr(), addr.Addr().BitLen()))
+	}
+	slices.SortFunc(allowed, netip.Prefix.Compare)
+	return p.lightFleet().Edition(slices.Compact(allowed)...), nil
+}
 
 func (p *placement) lightDevices() float64 { return float64(p.Light.All()) * p.MeanVault() }
 
@@ -95,11 +117,14 @@ func (s *supervisor) lightMemory() float64 {
 
 // lightOn returns the connections and the bytes of disk that light devices take on one server.
 func (p *placement) lightOn(role workload.Target) (connections, disk float64) {
-	online := p.lightOnline() * float64(p.deviceHosts())
-	if role == workload.Relays {
-		return online * (1 - p.Light.OffRelays) * (relaysPerVault + 3*p.NoUDP) / float64(p.Relays), 0
+	online, withoutUDP := p.lightOnline()*float64(p.deviceHosts()), p.NoUDP
+	if p.Gateways {
+		withoutUDP = 0
 	}
-	return online * p.NoUDP * p.lightBoxes(), p.lightDevices() * diskPerLight / float64(p.Mailboxes)
+	if role == workload.Relays {
+		return online * (1 - p.Light.OffRelays) * (relaysPerVault + 3*withoutUDP) / float64(p.Relays), 0
+	}
+	return online * withoutUDP * p.lightBoxes(), p.lightDevices() * diskPerLight / float64(p.Mailboxes)
 }
 
 // lightLoad is what a share's light devices did, and what they took of its machine.

@@ -89,7 +89,7 @@ func Merge(dir string, faults []Outside, tolerance time.Duration) (*report.Repor
 	r := &report.Report{
 		Report: verdict, Liars: report.Explain(verdict.Liars, run.files),
 		Generator: judgeLoad(run.shares), Work: run.work(verdict.Devices), Workload: run.shares[0].Workload,
-		Light: judgeLight(run.shares), EachServer: run.serverUses(run.plan.Servers),
+		Light: judgeLight(run.shares), Time: judgeTime(run.shares), EachServer: run.serverUses(run.plan.Servers),
 	}
 	if run.shares[0].Machines > 1 {
 		r.Clocks = &report.Clocks{SpreadMS: run.clocks.Spread().Seconds() * 1000, ToleranceMS: run.tolerance.Seconds() * 1000}

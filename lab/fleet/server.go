@@ -129,13 +129,16 @@ func (r *serverRun) cores() int {
 func (r *serverRun) start() error {
 	p, _, err := host.Start(host.Spec{
 		Server: *r.plan, Listen: r.listenAddr(r.servers[r.index]), Dir: string(r.faultLog.disk),
-		Key: r.serverKey(r.index), Start: r.share.Start, Profile: r.profileName(), ProfileFrom: workFrom(r.Workload),
+		Key: r.serverKey(r.index), Edition: r.listed, Start: r.share.Start, Profile: r.profileName(), ProfileFrom: workFrom(r.Workload),
 	}, processors(r.cores()))
 	if err != nil {
 		return err
 	}
 	r.process, r.frozen, r.heard = p, false, make(chan struct{})
 	r.killed.Store(false)
+	r.mu.Lock()
+	r.running[r.index] = p
+	r.mu.Unlock()
 	r.faultLog.started()
 	go r.listen(p, r.heard)
 	return nil
@@ -147,6 +150,9 @@ func (r *serverRun) stop() {
 	}
 	r.sample(r.process, 0)
 	r.killed.Store(true)
+	r.mu.Lock()
+	delete(r.running, r.index)
+	r.mu.Unlock()
 	r.process.Kill()
 	<-r.heard
 	r.process = nil

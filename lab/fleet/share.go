@@ -18,6 +18,7 @@ import (
 	"keystead.example/keystead/internal/host/wholefile"
 	"keystead.example/keystead/lab/child"
 	"keystead.example/keystead/lab/host"
+	"keystead.example/keystead/lab/light"
 	"keystead.example/keystead/lab/record"
 	"keystead.example/keystead/lab/report"
 	"keystead.example/keystead/lab/workload"
@@ -91,11 +92,13 @@ type supervisor struct {
 	history  history
 	resumed  []time.Duration
 	fail     context.CancelCauseFunc
+	listed   light.Edition
 
 	mu          sync.Mutex
 	load        load
-	workers     []*workerProcess // of real devices and of light ones
-	connections map[int]int      // by server
+	workers     []*workerProcess       // of real devices and of light ones
+	connections map[int]int            // by server
+	running     map[int]*child.Process // likewise, while they run
 }
 
 // Run carries out the share, and returns once all that it started has ended.
@@ -172,7 +175,10 @@ func (s *Share) prepare(progress io.Writer) (*supervisor, error) {
 		return nil, err
 	}
 	s.Fsync = s.Fsync || !s.alone() || len(p.Devices) <= devicesPerDisk || p.Light.All() > 0
-	sup := &supervisor{placement: p, share: s, progress: progress, connections: map[int]int{}}
+	sup := &supervisor{placement: p, share: s, progress: progress, connections: map[int]int{}, running: map[int]*child.Process{}}
+	if sup.listed, err = p.edition(); err != nil {
+		return nil, err
+	}
 	if s.Resume {
 		if err := sup.checkResumable(); err != nil {
 			return nil, err

@@ -189,6 +189,7 @@ func (s *supervisor) watch(ctx context.Context) {
 			}
 		}
 		now := s.log.now()
+		s.readMachine(now, cpu+lightCPU)
 		s.mu.Lock()
 		if now >= 0 && now < s.End() {
 			s.load.observe(busy, cpu, rss)

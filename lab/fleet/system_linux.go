@@ -15,6 +15,7 @@ import (
 	"keystead.example/keystead/internal/host/transport"
 	"keystead.example/keystead/lab/light"
 	"keystead.example/keystead/lab/record"
+	"keystead.example/keystead/lab/report"
 )
 
 // loopback returns an address of its own for this run, so that runs side by side keep their ports apart.
@@ -86,6 +87,28 @@ func measureCPU() (idle, total float64) {
 		}
 	}
 	return idle, total
+}
+
+// readCounters leaves at zero what it cannot read.
+func readCounters() counters {
+	c := counters{}
+	fs, err := procfs.NewDefaultFS()
+	if err != nil {
+		return c
+	}
+	if stat, err := fs.Stat(); err == nil {
+		t := stat.CPUTotal
+		c[report.User], c[report.Kernel], c[report.Packets] = t.User+t.Nice, t.System, t.IRQ+t.SoftIRQ
+		c[report.Disk], c[report.Stolen], c[report.Idle] = t.Iowait, t.Steal, t.Idle
+	}
+	if self, err := fs.Self(); err == nil {
+		if snmp, err := self.Snmp(); err == nil && snmp.Udp.RcvbufErrors != nil {
+			c[report.DatagramsIn], c[report.DatagramsOut] = *snmp.Udp.InDatagrams, *snmp.Udp.OutDatagrams
+			c[report.Dropped], c[report.SegmentsIn], c[report.SegmentsOut] = *snmp.Udp.RcvbufErrors, *snmp.InSegs, *snmp.OutSegs
+			c[report.Resent] = *snmp.RetransSegs
+		}
+	}
+	return c
 }
 
 // threadTime returns the calling thread's processor time so far.

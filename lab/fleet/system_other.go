@@ -19,4 +19,6 @@ func measureMachine(string) resources   { return unlimited }
 func measureProcess(int) *record.Usage  { return nil }
 func measureCPU() (idle, total float64) { return 0, 0 }
 
+func readCounters() counters { return counters{} }
+
 func threadTime() time.Duration { return 0 }

@@ -32,15 +32,24 @@ func (h *Histogram) Merge(other Histogram) {
 	}
 }
 
+// Over counts the waits that were longer than some milliseconds, as Bound would give them.
+func (h *Histogram) Over(ms float64) (count int) {
+	for bucket, n := range *h {
+		if boundOf(bucket) > ms {
+			count += n
+		}
+	}
+	return count
+}
+
+func boundOf(bucket int) float64 { return math.Exp2(float64(bucket)/perOctave) / 1000 }
+
 // Bound returns the milliseconds within which a share of the waits ended, or 0 if there were none.
 func (h *Histogram) Bound(share float64) float64 {
-	total, sum := 0, 0
-	for _, n := range *h {
-		total += n
-	}
+	total, sum := h.Over(0), 0
 	for _, bucket := range slices.Sorted(maps.Keys(*h)) {
 		if sum += (*h)[bucket]; float64(sum) >= share*float64(total) {
-			return math.Exp2(float64(bucket)/perOctave) / 1000
+			return boundOf(bucket)
 		}
 	}
 	return 0

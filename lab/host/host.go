@@ -30,6 +30,7 @@ type Spec struct {
 	workload.Server
 	Listen, Dir string
 	Key         ed25519.PrivateKey // if nil, one is kept in Dir
+	Edition     light.Edition
 	Start       time.Time
 	Profile     string        // if set, the file for a CPU profile
 	ProfileFrom time.Duration // when that begins, unless the server starts later
@@ -69,7 +70,7 @@ func run(parent *child.Pipe) error {
 	o.Now = func() time.Time { return time.Now().Round(0).Add(spec.Offset(time.Since(spec.Start))) }
 	liftAddressLimits(&o)
 	deeds, err := spec.corrupt(ctx, &o)
-	if err != nil {
+	if err := errors.Join(err, spec.Edition.Follow(&o)); err != nil {
 		return err
 	}
 	if spec.Profile != "" {

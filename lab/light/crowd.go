@@ -240,6 +240,9 @@ func (c *Crowd) noteUnfinished() {
 			c.count(Unstored)
 			d.noteStored()
 		}
+		for d.visit != nil && len(d.ahead) > 0 {
+			d.endPhase(d.ahead[0])
+		}
 	}
 }
 

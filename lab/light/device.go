@@ -48,6 +48,7 @@ type visit struct {
 	since      time.Duration // when it was due
 	missed     holdings      // what had been sent by then, until it has that
 	storing    bool          // it came with an edit, which no mailbox has confirmed
+	ahead      []Phase       // those that a return from a storm has yet to end
 	clock      clock.Clock   // as a scheduler's: it is never zero, which means no time
 	forwarding []*route      // those with datagrams gathered
 	dialler
@@ -157,6 +158,7 @@ func (d *device) arrive(now time.Duration) {
 		d.turnAt = d.plan.Away[0].From
 	}
 	if d.beginRound(); fromStorm {
+		d.beginPhases()
 		d.endCut()
 	} else if d.vault.standing {
 		d.settle()
@@ -199,6 +201,7 @@ func (d *device) take(edits holdings) {
 
 func (d *device) endWait() {
 	d.missed = nil
+	d.endPhase(Current)
 	took := d.crowd.now() - d.since
 	if d.crowd.tally.ToCurrent.Add(took); d.plan.NoUDP {
 		d.crowd.tally.ToCurrentNoUDP.Add(took)
@@ -208,6 +211,7 @@ func (d *device) endWait() {
 func (d *device) noteStored() {
 	if d.storing {
 		d.storing = false
+		d.endPhase(Stored)
 		d.crowd.tally.ToStored.Add(d.crowd.now() - d.since)
 	}
 }
@@ -288,6 +292,7 @@ func (d *device) hear(p *path, a *courier.Action) {
 			p.greets = true
 		}
 	case courier.Up:
+		d.noteWelcome(p)
 		d.up(p)
 	case courier.Down:
 		d.down(p)

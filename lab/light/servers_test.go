@@ -76,7 +76,7 @@ func servePool(t *testing.T, f *Fleet, wrap func(server.Handler, ed25519.Private
 				return countedHandler{h, counter{p, s.Role}}
 			}
 		}
-		if err := errors.Join(f.Seed(ctx, i, o.Dir, o.Key), f.Follow(&o, netip.MustParsePrefix("127.0.0.1/32"))); err != nil {
+		if err := errors.Join(f.Seed(ctx, i, o.Dir, o.Key), f.Edition(netip.MustParsePrefix("127.0.0.1/32")).Follow(&o)); err != nil {
 			t.Fatal(err)
 		}
 		running.Go(func() {

@@ -49,6 +49,9 @@ type Tally struct {
 	// ToCurrentNoUDP is that for the devices without UDP. ToStored is from a return with an edit until a mailbox has confirmed its deposit.
 	ToCurrentNoUDP gauge.Histogram `json:"to_current_without_udp"`
 	ToStored       gauge.Histogram `json:"to_stored"`
+	// Phases and Kinds follow those that return from a storm: see phases.go.
+	Phases map[Phase]*Timing  `json:"phases,omitempty"`
+	Kinds  map[string]*Timing `json:"kinds,omitempty"`
 	// Examples describes the first of the wrong answers.
 	Examples []string `json:"examples,omitempty"`
 }
@@ -65,5 +68,7 @@ func (t *Tally) Add(other *Tally) {
 	t.ToCurrent.Merge(other.ToCurrent)
 	t.ToCurrentNoUDP.Merge(other.ToCurrentNoUDP)
 	t.ToStored.Merge(other.ToStored)
+	mergeTimings(&t.Phases, other.Phases)
+	mergeTimings(&t.Kinds, other.Kinds)
 	t.Examples = append(t.Examples, other.Examples[:min(len(other.Examples), maxExamples-len(t.Examples))]...)
 }

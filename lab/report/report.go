@@ -31,6 +31,7 @@ type Report struct {
 	Liars      []Liar             `json:"liars"`
 	Generator  Generator          `json:"generator"`
 	Light      *Light             `json:"light,omitempty"`
+	Time       *Time              `json:"time,omitempty"`
 	EachServer []ServerUse        `json:"each_server"`
 	Work       Work               `json:"work"`
 	Clocks     *Clocks            `json:"clocks,omitempty"` // nil on one machine
@@ -194,6 +195,9 @@ func (r *Report) Summarize(w io.Writer) error {
 	}
 	if r.Light != nil {
 		fmt.Fprintf(w, "beside those %s real devices, %v\n%s\n", count(r.Devices), r.Light, strings.Join(r.ServersInBrief(), "\n"))
+	}
+	if err := r.Time.summarize(w); err != nil {
+		return err
 	}
 	if len(r.Liars) > 0 {
 		fmt.Fprintln(w, "lies:", r.LiesInBrief())

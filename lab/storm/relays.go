@@ -39,7 +39,7 @@ func (o *options) place(f *light.Fleet, mailbox netip.AddrPort) (addrs []netip.A
 // follow puts a server on a list whose relays are gateways, if the run has those.
 func (o *options) follow(f *light.Fleet, mailbox netip.AddrPort, server *servercmd.Options) error {
 	o.place(f, mailbox)
-	return f.Follow(server, netip.PrefixFrom(o.host(), 16).Masked())
+	return f.Edition(netip.PrefixFrom(o.host(), 16).Masked()).Follow(server)
 }
 
 func (o *options) relayDir(i int) string { return filepath.Join(o.runDir(), fmt.Sprint("relay", i)) }

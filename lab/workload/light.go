@@ -11,6 +11,9 @@ import (
 // maxLight is the most light devices that 127.128.0.0/9 has addresses for.
 const maxLight = 8_000_000
 
+// fewestOnline bounds the standing devices that sleep throughout. They need no address, but some memory.
+const fewestOnline = 0.25
+
 // Light adds vaults of devices that only load the servers: see package light. They are drawn as the real ones are,
 // and follow the presence, the storm and the servers' faults. Events that target devices strike the real ones alone.
 type Light struct {
@@ -58,8 +61,8 @@ type LightEdit struct {
 
 func (w *Workload) validateLight(p *problems) {
 	l := w.Light
-	p.need(min(l.Vaults, l.StandingVaults) >= 0 && (float64(l.Vaults)+float64(l.StandingVaults))*w.MeanVault() <= maxLight,
-		"light.vaults and light.standing_vaults must be at least 0, with at most %d devices in all", maxLight)
+	p.need(min(l.Vaults, l.StandingVaults) >= 0 && (float64(l.Vaults)+float64(l.StandingVaults)*max(l.StandingOnline, fewestOnline))*w.MeanVault() <= maxLight,
+		"light.vaults and light.standing_vaults must be at least 0, with at most %d devices that come online", maxLight)
 	p.need(l.EditsPerSecond >= 0 && l.EditsPerSecond*w.Duration.D().Seconds() <= maxSteps,
 		"light.edits_per_second must be at least 0, with at most %d edits in all", maxSteps)
 	p.fraction("light.off_relays", l.OffRelays)

@@ -41,6 +41,9 @@ type Workload struct {
 	Realistic bool `json:"realistic,omitempty"`
 	// NoUDP is the share of devices, of either kind, whose network drops datagrams to servers.
 	NoUDP float64 `json:"no_udp,omitempty"`
+	// Gateways makes every relay one, so that devices without UDP hold no connection to a mailbox. It is off so that
+	// older workloads stay comparable. Turn it on to model a pool. See journal/gateways.md.
+	Gateways bool `json:"gateways,omitempty"`
 	// Share says what part of a larger event this is, with the same load for each server. Light devices then have all their paths, however few the servers.
 	Share float64 `json:"share,omitempty"`
 	// RecordedInFull is the share of vaults whose every step is recorded. Zero means all.
