@@ -40,8 +40,10 @@ type Removal struct {
 	Name string `json:"name"`
 	// Stays lists the other paired devices that it has paired, itself or through others. A removal leaves them paired.
 	Stays []DeviceName `json:"stays"`
-	// Hosted lists the browsers that get their code from it. They are removed with it, unless they are kept by name.
+	// Hosted lists the browsers that may get their code from it. They are removed with it, unless they are kept by name.
 	Hosted []DeviceName `json:"hosted,omitempty"`
+	// HostUnknown lists those of them that name a host which has since been removed or paired again, and so could be any computer.
+	HostUnknown []DeviceName `json:"host_unknown,omitempty"`
 	// HostsThis says that this device is such a browser. It should not be unlocked again, and another device should remove it.
 	HostsThis bool `json:"hosts_this,omitempty"`
 	// Roll is what the paper key would sign, and nil for a plain removal.
@@ -67,8 +69,11 @@ func (v *Vault) PlanRemoval(nameOrID string, overrule bool, keep ...string) (pla
 		for _, m := range c.Replica.Roster().HostedBy(target) {
 			if m.ID == c.Replica.ID() {
 				plan.HostsThis = true
-			} else {
-				plan.Hosted = append(plan.Hosted, DeviceName{m.ID.String(), m.Name})
+				continue
+			}
+			plan.Hosted = append(plan.Hosted, DeviceName{m.ID.String(), m.Name})
+			if c.Replica.Roster().HostUnknown(m) {
+				plan.HostUnknown = append(plan.HostUnknown, DeviceName{m.ID.String(), m.Name})
 			}
 		}
 		for _, m := range c.Replica.Roster().PairedThrough(target) {
@@ -91,7 +96,7 @@ func (v *Vault) PlanRemoval(nameOrID string, overrule bool, keep ...string) (pla
 
 // RemoveDevice removes another device for good, and moves the vault to a new content
 // key and new addresses. Status shows the removal as pending until every peer has it.
-// The browsers that it hosts are removed with it. The other devices that it is known to have paired stay paired, and may be a thief's. Ask the owner about each
+// The browsers that it may host are removed with it. The other devices that it is known to have paired stay paired, and may be a thief's. Ask the owner about each
 // that PlanRemoval lists, and pass those that are not his to RemoveDevices with it. Each of the others is a DoubtUnvouched until ApproveDevice.
 //
 // Of its edits, only those apply that are stored here now. Do not sync first, which would let in what a thief has

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/knownbug"
 )
 
 const appOrigin = "https://vault.example"
@@ -160,20 +159,79 @@ func TestRemovingAHostRemovesItsBrowsersUnlessTheyAreKeptByName(t *testing.T) {
 }
 
 func TestRemovingAHostThatWasPairedAgainRemovesItsBrowsers(t *testing.T) {
-	virtual(t, func(t *testing.T) {
-		w := newWorld(t, 1, 0)
-		all := w.fleet(2)
-		laptop, nas := all[0], all[1]
-		phone, _ := w.blankBrowser(nas)
-		w.pair(laptop, phone, "phone")
-		w.ok(laptop.RemoveDevicesKeeping([]string{"d1"}, []string{"phone"}))
-		w.ok(nas.Close())
-		w.pair(laptop, nas, "nas")
-		w.ok(laptop.RemoveDevice("nas"))
-		var wrong error
-		if w.deviceNamed(laptop, "phone").State == keystead.Paired {
-			wrong = errors.New("the phone stays paired")
-		}
-		knownbug.Shows(t, "a-host-that-was-paired-again-leaves-its-browsers", wrong)
-	})
+	for name, pairAgain := range map[string]func(w *world, laptop, nas, phone *device){
+		"after its removal": func(w *world, laptop, nas, _ *device) {
+			w.ok(laptop.RemoveDevicesKeeping([]string{"d1"}, []string{"phone"}))
+			w.ok(nas.Close())
+			w.pair(laptop, nas, "nas")
+		},
+		"after its removal, beside a copy": func(w *world, laptop, nas, _ *device) {
+			copied, err := w.openCopy(w.filesOf(nas))
+			w.ok(err)
+			w.ok(copied.Renew("copy", w.setup("").Passphrase, true))
+			copied.Connect()
+			w.eventually("the laptop knows the copy", func() bool { return w.deviceNamed(laptop, "copy").State == keystead.Paired })
+			w.ok(laptop.RemoveDevicesKeeping([]string{"d1"}, []string{"phone"}))
+			w.ok(nas.Close())
+			w.pair(laptop, nas, "nas")
+		},
+		"in a new vault": func(w *world, laptop, nas, phone *device) {
+			w.replace(laptop)
+			laptop.Connect()
+			w.ok(w.tryToFollow(laptop, nas, "nas", true))
+			w.ok(w.tryToFollow(laptop, phone, "phone", true)) // It still names the host's keys in the old one.
+		},
+	} {
+		subtest(t, name, func(t *testing.T) {
+			w := newWorld(t, 1, 0)
+			all := w.fleet(2)
+			laptop, nas := all[0], all[1]
+			phone, _ := w.blankBrowser(nas)
+			w.pair(laptop, phone, "phone")
+			pairAgain(w, laptop, nas, phone)
+			tablet, _ := w.blankBrowser(laptop)
+			w.pair(laptop, tablet, "tablet")
+			if plan, err := laptop.PlanRemoval("tablet", false); err != nil || plan.Hosted != nil {
+				t.Errorf("a browser hosts %v: %v", plan.Hosted, err)
+			}
+			if plan, err := laptop.PlanRemoval("nas", false); err != nil || len(plan.Hosted) != 1 || len(plan.HostUnknown) != 1 {
+				t.Errorf("%+v: %v", plan, err)
+			}
+			w.ok(laptop.RemoveDevice("nas"))
+			if phone, tablet := w.deviceNamed(laptop, "phone").State, w.deviceNamed(laptop, "tablet").State; phone != keystead.Removed || tablet != keystead.Paired {
+				t.Errorf("the phone is %s, and the tablet %s", phone, tablet)
+			}
+		})
+	}
+}
+
+func TestABrowserWhoseHostHasNewKeysOutlastsAnotherComputer(t *testing.T) {
+	for name, rekey := range map[string]func(w *world, nas, phone *device){
+		"the host renews": func(w *world, nas, _ *device) { w.ok(nas.Renew("", w.setup("").Passphrase, false)) },
+		"the host is paired again, and the browser renews": func(w *world, nas, phone *device) {
+			w.ok(phone.RemoveDevice("d1"))
+			w.ok(nas.Close())
+			w.pair(phone, nas, "nas")
+			phone.options.Browser.Host = w.self(nas).ID
+			w.reopen(phone)
+			w.ok(phone.Sync(w.context(phone)))
+			w.ok(phone.Renew("", w.setup("").Passphrase, false))
+			phone.Connect()
+		},
+	} {
+		subtest(t, name, func(t *testing.T) {
+			w := newWorld(t, 1, 0)
+			all := w.fleet(3)
+			laptop, nas := all[0], all[1]
+			phone, persistent := w.blankBrowser(nas)
+			persistent.Store(true)
+			w.converge(laptop, nas, w.pair(laptop, phone, "phone"))
+			rekey(w, nas, phone)
+			nas.Connect()
+			w.converge(laptop, nas, phone)
+			if plan, err := laptop.PlanRemoval("d2", false); err != nil || plan.Hosted != nil {
+				t.Errorf("%+v: %v", plan, err)
+			}
+		})
+	}
 }

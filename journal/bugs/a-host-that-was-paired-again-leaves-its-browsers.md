@@ -1,19 +1,24 @@
 # A host that was paired again leaves its browsers
 
-State: open
+State: fixed
 
-**How it shows.** Removing the device that serves the web app should remove its browsers too. It leaves them paired, and says nothing, if the host has been paired again:
+**How it showed.** Removing the device that serves the web app should remove its browsers too. It left them paired, and said nothing, if the host had been paired again:
 
 - The host was removed with `--keep phone`, and its folder joined again.
 - After `paper-key replace`, the host followed while `keystead web` ran on, and then the phone followed. The phone names the host's keys in the old vault.
 
-Both were shown on the real programs with Chromium. With `recover --keep-others` on the host instead, the phone is removed. Whoever has the host can change the app, and read the vault at the phone's next unlock.
+Both were shown on the real programs with Chromium. Whoever has the host can change the app, and read the vault at the phone's next unlock. No release had it.
 
-**Cause.** A browser's identity names the keys that its host had, as `keystead web` read them at its start. `Roster.HostedBy` follows renewals and recoveries back from the removed device. A pairing leaves no such link.
+**Cause.** A browser's identity names the keys that its host had. A removal looked for proof that the removed device had those keys, and took the lack of proof for a no.
 
-**Until it is fixed,** name the phone too when you remove its host.
+**Fix.** It now needs proof that another device is the host. That is a line of renewals and recoveries from the named keys to a paired device, with no other removal or pairing on any branch.
+Without it, the removal of any computer takes the browser too, unless the owner keeps it by name. The price is that question at each removal, until the browser gets new keys, which name its host afresh.
 
-**Options, none tried.** A browser could name its host in its statements, but a thief who has the host then chooses what it says. An admission could name the folder's earlier keys, which the inviting device is told.
-Or any removal could ask about each browser whose host is no paired device, which needs no new format and covers both cases.
+| Other option | Why not |
+|---|---|
+| The browser names its host in each statement | A thief who has the host chooses what it says |
+| An admission names the folder's earlier keys | It misses a machine that was wiped before it joined again |
 
-**Test.** `TestRemovingAHostThatWasPairedAgainRemovesItsBrowsers` is expected to fail. It has the first case.
+**What no rule can see** is the app moving to another machine while its first host stays paired. That leaves every device the same bytes. The manual says to give the browser new keys then.
+
+**Test.** `TestRemovingAHostThatWasPairedAgainRemovesItsBrowsers` has both cases, and one where a copy of the host stays paired. All three failed with the old rule.

@@ -126,7 +126,11 @@ func (a *app) addHosted(plans []keystead.Removal, keep []string) (_ []keystead.R
 			if removes(kept, d.ID) {
 				spared = append(spared, d.ID)
 			} else if ids = append(ids, d.ID); !removes(plans, d.ID) {
-				console.Say("%q gets its code from %q, so it is removed too, unless you give --keep %s.", d.Name, plan.Name, prose.ShortID(d.ID))
+				why := "%q gets its code from %q"
+				if slices.Contains(plan.HostUnknown, d) {
+					why = "%q names a host that has since been removed or paired again. That may be %q"
+				}
+				console.Say(why+", so it is removed too, unless you give --keep %s.", d.Name, plan.Name, prose.ShortID(d.ID))
 			}
 		}
 	}

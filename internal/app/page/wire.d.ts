@@ -136,7 +136,7 @@ type Newcomer = {
   same_app?: Named[];
 };
 type BackupOrigin = { Signed: boolean; Device: string; DeviceID: string; Line: List<string>; Time: string; Doubts: List<Doubt> };
-type RemovalPlan = Named & { stays: List<Named>; hosted?: Named[]; hosts_this?: boolean; roll?: Roll; refusal?: string };
+type RemovalPlan = Named & { stays: List<Named>; hosted?: Named[]; host_unknown?: Named[]; hosts_this?: boolean; roll?: Roll; refusal?: string };
 type NewDevice = { name: string; passphrase: string };
 type Risk = { path: string; kind: "exposed" | "reused" | "weak" | "old"; detail: string };
 type ShownRecord = { path: string; id: string };

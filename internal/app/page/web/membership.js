@@ -15,7 +15,11 @@ function ticks(devices, ticked, about) {
   };
 }
 
-const getsItsCode = ", which gets its code from it";
+/** @param {RemovalPlan | undefined} plan @param {Named} d */
+const getsItsCode = (plan, d) =>
+  plan?.host_unknown?.some(({ id }) => id === d.id)
+    ? ", which may get its code from it: its host has been removed or paired again"
+    : ", which gets its code from it";
 
 /** @param {RemovalPlan | undefined} plan @param {Named} d */
 const hosts = (plan, d) => !!plan?.hosted?.some(({ id }) => id === d.id);
@@ -23,7 +27,10 @@ const hosts = (plan, d) => !!plan?.hosted?.some(({ id }) => id === d.id);
 /** @param {RemovalPlan | undefined} plan */
 const hostsThis = (plan) =>
   plan?.hosts_this &&
-  note("alarm", "This app gets its code from that device. If it is stolen, remove this one too, on a computer, and do not unlock it again.");
+  note(
+    "alarm",
+    "This app may get its code from that device. If so, and it is stolen, remove this one too, on a computer, and do not unlock it again.",
+  );
 
 /** @param {string[]} devices */
 const tellOfRemoval = (devices) =>
@@ -45,7 +52,7 @@ export async function remove(device) {
   const also = ticks(
     others,
     (d) => hosts(plan, d),
-    (d) => (hosts(plan, d) ? getsItsCode : plan.stays?.some(({ id }) => id === d.id) ? ", which was paired through it" : ""),
+    (d) => (hosts(plan, d) ? getsItsCode(plan, d) : plan.stays?.some(({ id }) => id === d.id) ? ", which was paired through it" : ""),
   );
   const usePaper = () => {
     box.close();
@@ -76,7 +83,7 @@ export async function overrule(device) {
   const held = ticks(
     others,
     (d) => d.state === "paired" && !hosts(plan, d),
-    (d) => (hosts(plan, d) ? getsItsCode : `, ${d.renewed ? "old keys" : d.state}`),
+    (d) => (hosts(plan, d) ? getsItsCode(plan, d) : `, ${d.renewed ? "old keys" : d.state}`),
   );
   /** @param {string} title @param {List<Named> | undefined} some */
   const listed = (title, some) =>
