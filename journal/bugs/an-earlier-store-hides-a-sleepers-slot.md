@@ -13,6 +13,6 @@ A bare counter is kept only for keys that the folder has, since whoever has thos
 
 **Not chosen.** Carrying nothing over, which brings back the false doubt that the earlier fix ended.
 
-**What is left.** [The list of the folder's earlier link keys](an-earlier-store-claims-anothers-link-key.md) is still that store's word.
+[The list of the folder's earlier link keys](an-earlier-store-claims-anothers-link-key.md) was mended later.
 
 **Test.** `TestAnEarlierStoreCannotExplainAwayASleepersSlot` failed in each of its three cases: a counter, a forged statement, and a true one whose edits are missing.

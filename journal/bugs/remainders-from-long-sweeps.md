@@ -115,7 +115,7 @@ None of the three loses a value. They are shrunk, with scripts in `lab/sim/known
 | Seed | How it shows | What is known | Script |
 |---|---|---|---|
 | `--tangles` 7400529 | A device that is paired again stays at the genesis | 8 of 8 fail, and none with 5 s between its first pairing and its removal | `removed-while-joining-and-paired-again` |
-| `--midway` 7100085 | Still restored | 4 of 8 fail, with slow processors and no upgrade | `restored-after-a-peer-rejoins` |
+| `--midway` 7100085 | Still restored | [Fixed](a-restored-device-waits-for-keys-that-are-gone.md) | the scenario `restored-after-a-peer-rejoins` |
 | `--copies` 247 | An edit stays local-only | [Fixed](a-peer-beside-two-copies-is-late-to-call-an-edit-synced.md): 3 of 8 failed, and now none of 300 | the scenario `local-only-beside-a-running-copy` |
 
 The other three were traced.

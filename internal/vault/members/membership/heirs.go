@@ -48,3 +48,14 @@ func (r *Roster) missedHeir(admission *format.Revision, removed listings) (remov
 	}
 	return removals
 }
+
+// WithForebears lists a device, and the identities that its folder had before each time that it was paired again.
+func (r *Roster) WithForebears(id format.DeviceID) []format.DeviceID {
+	all := []format.DeviceID{id}
+	for i := 0; i < len(all); i++ {
+		if m := r.byID[all[i]]; m != nil {
+			all = append(all, slices.DeleteFunc(slices.Clone(m.Admission.Op.Was), func(was format.DeviceID) bool { return slices.Contains(all, was) })...)
+		}
+	}
+	return all
+}

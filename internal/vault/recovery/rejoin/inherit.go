@@ -30,7 +30,7 @@ func (rj *Rejoiner) CanBequeath() error {
 func (rj *Rejoiner) Inherit(earlier View, commit func([]kv.Write) error) error {
 	old := earlier.rejoiner()
 	old.replica.Review()
-	rj.unread.SucceedKeys(old.unread.OwnLinkKeys(), old.ownLeases(), old.unread.FormerStatements())
+	rj.unread.SucceedKeys(old.replica.OpeningKeys(), old.ownLeases(), old.unread.FormerStatements())
 	rj.places.InheritAbandoned(old.places, old.rollback.OwnDeposits())
 	rj.replica.KeepEarlierKeys(old.replica.OpeningKeys())
 	keys := old.InheritedKeys(old.replica.Secrets())

@@ -3,7 +3,6 @@ package rejoin_test
 import (
 	"testing"
 
-	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/replica/replicatest"
@@ -68,7 +67,7 @@ func TestAnEarlierStoreCannotExplainAwayASleepersSlot(t *testing.T) {
 	}
 }
 
-func TestKnownAnEarlierStoreCannotClaimAnothersLinkKey(t *testing.T) {
+func TestAnEarlierStoreCannotClaimAnothersLinkKey(t *testing.T) {
 	v, all := replicatest.NewVault(t, 3)
 	laptop, phone, sleeper := all[0], all[1], all[2]
 	sleeper.TakeNewKeys()
@@ -77,5 +76,10 @@ func TestKnownAnEarlierStoreCannotClaimAnothersLinkKey(t *testing.T) {
 	laptop.Removes(phone.ID())
 	again, _ := laptop.Invite("again")
 	v.OK(again.Rejoiner.Inherit(phone.Rejoiner, func(writes []kv.Write) error { again.Disk.Apply(writes...); return nil }))
-	knownbug.Shows(t, "an-earlier-store-claims-anothers-link-key", replicatest.WrongIf(again.Unread.WasOwnKey(unheard), "the sleeper's slot passes for the folder's own"))
+	if again.Unread.WasOwnKey(unheard) {
+		t.Error("the sleeper's slot passes for the folder's own")
+	}
+	if !again.Unread.WasOwnKey(phone.Keys.Identity.LinkDH) {
+		t.Error("the folder's own slot passes for a stranger's")
+	}
 }

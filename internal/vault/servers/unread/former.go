@@ -3,6 +3,7 @@ package unread
 import (
 	"slices"
 
+	"keystead.example/keystead/internal/lists"
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/peering/peers"
@@ -12,8 +13,9 @@ import (
 // while a peer slept cannot say. But whoever has had that store could have written anything to it, so each part needs a proof.
 
 // SucceedKeys notes the link keys, the leases and the peers' statements of the store whose folder this one has taken over.
-func (dp *Deposits) SucceedKeys(former []format.PublicKey, leases map[format.DeviceID]uint64, statements map[format.DeviceID][]byte) {
-	dp.state.FormerKeys, dp.state.FormerLeases, dp.state.FormerStatements = former, leases, statements
+// Only its private half shows that a key was the folder's.
+func (dp *Deposits) SucceedKeys(held []crypt.OpeningKey, leases map[format.DeviceID]uint64, statements map[format.DeviceID][]byte) {
+	dp.state.FormerKeys, dp.state.FormerLeases, dp.state.FormerStatements = lists.Map(held, crypt.OpeningKey.Public), leases, statements
 }
 
 // FormerLeases returns the counters up to which the folder holds all that its earlier identities had. It leaves out any
