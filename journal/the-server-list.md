@@ -203,7 +203,7 @@ Both rest on the publisher, which can hide edits anyway. The loser's model is `E
 | Anchors visited only to deposit and to `sync` | On standby, as ranks 4 to 6 are | A daemon's edits reach them too, and peers on different editions meet there live. By arithmetic each of twelve anchors of 40 mailboxes then holds 2.7 times the average's leases |
 | One act for all the owner's servers | One for each device, by its link key | A NAS is locked. Offers cannot cross, and a thief's ends with his removal. But a renewal ends one too |
 | A changed address keeps its path | It makes a new one, as before | It costs one handshake, and seldom. Weights and capabilities are outside the path |
-| `udp://`, `datagrams`, four URLs, `private` | Not built | A ticket already shows who takes datagrams, and any server hands on the list. So a keeper, like a publisher, can still point devices at a private address |
+| `udp://`, `datagrams`, four URLs | Not built | A ticket already shows who takes datagrams, and any server hands on the list. [The keeper's entry](the-keeper.md#addresses) has more, and `private` |
 
 ## What was measured
 

@@ -19,6 +19,7 @@ import (
 	"keystead.example/keystead/lab/fleet"
 	"keystead.example/keystead/lab/link"
 	"keystead.example/keystead/lab/mailload"
+	"keystead.example/keystead/lab/pool"
 	"keystead.example/keystead/lab/promises"
 	"keystead.example/keystead/lab/relayload"
 	"keystead.example/keystead/lab/shareload"
@@ -27,7 +28,7 @@ import (
 )
 
 func main() {
-	child.Main(slices.Concat(fleet.Roles(), demo.Roles(), bench.Roles(), storm.Roles())...)
+	child.Main(slices.Concat(fleet.Roles(), demo.Roles(), bench.Roles(), storm.Roles(), []child.Role{pool.Role})...)
 	signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
 	if !signal.Ignored(syscall.SIGHUP) { // as it is under nohup
 		signals = append(signals, syscall.SIGHUP)
@@ -50,6 +51,6 @@ func command() *cobra.Command {
 		Use: "demo", Short: "Show five devices keeping one vault identical through faults", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return demo.Run(cmd.Context(), cmd.OutOrStdout()) },
 	}, runCommand(), randomCommand(), shareCommand(), mergeCommand(), traceCommand(),
-		sim.Command(), bench.Command(), link.Command(), relayload.Command(), mailload.Command(), shareload.Command(), storm.Command(), promises.Command(), release.Command())
+		sim.Command(), bench.Command(), link.Command(), relayload.Command(), mailload.Command(), shareload.Command(), storm.Command(), promises.Command(), pool.Command(), release.Command())
 	return root
 }

@@ -247,7 +247,7 @@ func TestForwardedAddressNeedsATrustedProxy(t *testing.T) {
 		{"10.0.0.1:5", "2001:db8::1:50123", "[2001:db8::1]:0"},
 	} {
 		r := &http.Request{RemoteAddr: c.remote, Header: http.Header{"X-Forwarded-For": {c.header}}}
-		if got := clientAddr(r, trusted).String(); got != c.want {
+		if got := ClientAddr(r, trusted).String(); got != c.want {
 			t.Errorf("%+v: got %s", c, got)
 		}
 	}

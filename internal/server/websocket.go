@@ -22,7 +22,7 @@ import (
 func (s *Server) WebSocket(trusted []netip.Prefix) http.Handler {
 	warning := rate.Sometimes{Interval: time.Minute}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		addr := clientAddr(r, trusted)
+		addr := ClientAddr(r, trusted)
 		if forwarded := addr.Port() == 0; !forwarded && len(trusted) > 0 {
 			warning.Do(func() {
 				s.log.Warn("limits cannot tell this proxy's clients apart: it is not a --trusted-proxy, or sent no usable X-Forwarded-For",
@@ -107,9 +107,9 @@ func (c counted) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// clientAddr walks back through the proxies for as long as each is trusted to
+// ClientAddr walks back through the proxies for as long as each is trusted to
 // name the one before. A forwarded address is returned with port 0.
-func clientAddr(r *http.Request, trusted []netip.Prefix) netip.AddrPort {
+func ClientAddr(r *http.Request, trusted []netip.Prefix) netip.AddrPort {
 	addr, _ := netip.ParseAddrPort(r.RemoteAddr)
 	hops := strings.Split(strings.Join(r.Header.Values("X-Forwarded-For"), ","), ",")
 	for _, hop := range slices.Backward(hops) {

@@ -3,6 +3,7 @@ package follower
 import (
 	"context"
 	"errors"
+	"net/http"
 	"time"
 
 	"keystead.example/keystead/internal/host/publisher"
@@ -61,14 +62,19 @@ func (f *Follower) fromServers(ctx context.Context, own *serverlist.List, server
 }
 
 func (f *Follower) fromPublisher(ctx context.Context, fetch editions.Fetch) (validator string, err error) {
-	via := f.dialer.HTTPS()
+	via := f.web()
 	defer via.CloseIdleConnections() // and any whose handshake has outlived its request
-	via.TLSClientConfig = f.tls
 	list, validator, err := publisher.FetchAny(ctx, via, fetch.URLs, fetch.Validator, editionTimeout)
 	if list != nil {
 		err = f.take(list)
 	}
 	return validator, err
+}
+
+func (f *Follower) web() *http.Transport {
+	via := f.dialer.HTTPS()
+	via.TLSClientConfig = f.tls
+	return via
 }
 
 func (f *Follower) take(list *serverlist.List) (err error) {

@@ -1,4 +1,4 @@
-// Package follower fetches new editions of the vault's server list from its servers and its publisher.
+// Package follower fetches new editions of the vault's server list from its servers and its publisher, and tells a pool's keeper of liars.
 package follower
 
 import (
@@ -30,6 +30,8 @@ type Follower struct {
 	tls    *tls.Config
 	logger *slog.Logger
 
+	accuser accuser
+
 	stopFetch context.CancelFunc // nil unless a fetch is under way
 	fault     error
 	passing   bool // that fault is of a fetch which was not due, so it ends with the reason for that
@@ -51,17 +53,23 @@ func (f *Follower) Fetching() bool { return f.stopFetch != nil }
 // Fault says why the last fetch failed, if it did.
 func (f *Follower) Fault() error { return f.fault }
 
-// Stop ends any fetch.
+// Stop ends any request.
 func (f *Follower) Stop() {
 	if f.Fetching() {
 		f.stopFetch()
 	}
+	if f.accuser.stop != nil {
+		f.accuser.stop()
+	}
 }
 
-// Follow starts a fetch, if one is due, or the device is stranded, or a peer is on a later edition.
+// Follow starts a fetch, if one is due, or the device is stranded, or a peer is on a later edition. It also sends any proof that is due.
 func (f *Follower) Follow(c *core.Core) {
 	lists := c.Replica.Editions
-	if f.Fetching() || lists.Serial() == 0 {
+	if lists.Serial() == 0 {
+		return
+	}
+	if f.accuse(c); f.Fetching() {
 		return
 	}
 	stranded := f.strandedAndDue(c)

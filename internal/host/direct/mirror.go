@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -75,18 +76,19 @@ func (e *Endpoint) observe(ctx context.Context, relays []*Relay) []netip.AddrPor
 	return addrs
 }
 
-func reflectors(relays []*Relay) (addrs []string) {
+func reflectors(relays []*Relay) (able []*Relay) {
 	for _, r := range relays {
-		if r.Reflector != "" && len(addrs) < maxReflectors {
-			addrs = append(addrs, r.Reflector)
+		if r.Reflector != "" && len(able) < maxReflectors {
+			able = append(able, r)
 		}
 	}
-	return addrs
+	return able
 }
 
 // ask repeats its requests to one relay until they are answered or ctx ends.
-func (e *Endpoint) ask(ctx context.Context, relay string, answered func(netip.AddrPort)) {
-	addrs, _ := transport.LookUp(ctx, relay)
+func (e *Endpoint) ask(ctx context.Context, relay *Relay, answered func(netip.AddrPort)) {
+	addrs, _ := transport.LookUp(ctx, relay.Reflector)
+	addrs = slices.DeleteFunc(addrs, func(to netip.AddrPort) bool { return relay.PublicOnly && !transport.IsPublic(to) })
 	ids, answers := make([]reflector.ID, len(addrs)), make(chan netip.AddrPort, len(addrs))
 	for i := range ids {
 		_, _ = rand.Read(ids[i][:])

@@ -35,6 +35,8 @@ func IsSignal(p *wire.Packet) bool { return len(p.Data) > 0 && p.Data[0] == sign
 type Relay struct {
 	// Reflector is the relay's UDP address, or empty if it has none.
 	Reflector string
+	// PublicOnly is as in wire.Server.
+	PublicOnly bool
 	// Proxied means that the owner routes traffic through a proxy, around which
 	// punching would go.
 	Proxied bool

@@ -115,7 +115,7 @@ func (r *route) serve(ctx context.Context, s *session) error {
 	m := r.m
 	relay := &direct.Relay{Proxied: s.conn.Proxied, Send: s.send}
 	if !strings.Contains(s.conn.Via, "://") {
-		relay.Reflector = s.conn.Via
+		relay.Reflector, relay.PublicOnly = s.conn.Via, r.path.Server.PublicOnly
 	}
 	r.keepOpen(s)
 	ticket := s.conn.Ticket(r.path.Channel)

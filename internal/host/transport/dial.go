@@ -43,8 +43,9 @@ type Dialer struct {
 	// Pace, if set, is given each TCP connection to make, once the name has been looked up.
 	Pace func(ctx context.Context, connect func(context.Context) (net.Conn, error)) (net.Conn, error)
 
-	answered *atomic.Bool                                            // set once a TCP connection is made
-	lookUp   func(context.Context, string) ([]netip.AddrPort, error) // in place of LookUp, for tests
+	answered   *atomic.Bool                                            // set once a TCP connection is made
+	publicOnly bool                                                    // of the server that is being dialled
+	lookUp     func(context.Context, string) ([]netip.AddrPort, error) // in place of LookUp, for tests
 }
 
 // Stage is a step of making a connection.
@@ -177,6 +178,11 @@ func (d Dialer) openAt(ctx context.Context, addr string, key wire.Key) (*Conn, e
 	addrs, err := d.addresses(ctx, first)
 	if err != nil {
 		return nil, &Error{stage, err}
+	}
+	if d.publicOnly {
+		if addrs, err = keepPublic(target, addrs, proxy == nil && d.Dial == nil); err != nil {
+			return nil, &Error{StageTCP, err}
+		}
 	}
 	connect := func(ctx context.Context, addrs []netip.AddrPort) (*Conn, error) {
 		socket, err := d.reach(ctx, first, addrs)

@@ -37,7 +37,7 @@ func (d Dialer) Open(ctx context.Context, server wire.Server) (*Conn, error) {
 	answered := make([]atomic.Bool, len(addrs))
 	for i, addr := range addrs {
 		one := d
-		one.answered = &answered[i]
+		one.answered, one.publicOnly = &answered[i], server.PublicOnly
 		attempts = append(attempts, func(ctx context.Context) (*Conn, error) { return one.openAt(ctx, addr, server.Key) })
 	}
 	handshake := d.handshakeTurn()

@@ -15,6 +15,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"keystead.example/keystead/internal/host/public"
 )
 
 // rig is a client whose resolver and dialer are fakes. Whatever it dials, only the test's own server answers.
@@ -51,7 +53,7 @@ func newRig(t *testing.T, serve http.HandlerFunc, private ...string) *rig {
 		}
 		return addrs, nil
 	}
-	r.ownNetworks = func() []netip.Prefix { return prefixes("2a01:4f8:1:2::7/64", "9.9.8.7/24") }
+	r.ownNetworks = func() []netip.Prefix { return public.Ranges("2a01:4f8:1:2::7/64", "9.9.8.7/24") }
 	roots := x509.NewCertPool()
 	roots.AddCert(server.Certificate())
 	r.public.TLSClientConfig, r.private.TLSClientConfig = &tls.Config{RootCAs: roots}, &tls.Config{RootCAs: roots}

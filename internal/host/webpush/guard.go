@@ -7,8 +7,9 @@ import (
 	"net"
 	"net/netip"
 	"net/url"
-	"slices"
 	"strings"
+
+	"keystead.example/keystead/internal/host/public"
 )
 
 // An endpoint comes from another device, which may be a thief's. It must not let that device send
@@ -32,35 +33,6 @@ func ParseService(text string) (string, error) {
 		return "", errors.New("a push server is named by its scheme, host and port alone, such as http://10.0.0.5:8080")
 	}
 	return origin(u), nil
-}
-
-func prefixes(all ...string) (parsed []netip.Prefix) {
-	for _, p := range all {
-		parsed = append(parsed, netip.MustParsePrefix(p))
-	}
-	return parsed
-}
-
-var (
-	// special holds what IANA's registries of special addresses list and netip does not know of, and
-	// the one address outside them at which a large cloud serves its machines their metadata.
-	special = prefixes(
-		"0.0.0.0/8", "100.64.0.0/10", "168.63.129.16/32", "192.0.0.0/24", "192.0.2.0/24", "192.88.99.0/24", "198.18.0.0/15",
-		"198.51.100.0/24", "203.0.113.0/24", "240.0.0.0/4", "2001::/23", "2001:db8::/32", "2002::/16", "3fff::/20")
-	publicIPv6 = netip.MustParsePrefix("2000::/3")
-	// nat64 holds IPv4 addresses as a network with only IPv6 shows them, as many mobile ones do.
-	nat64 = netip.MustParsePrefix("64:ff9b::/96")
-)
-
-// public reports whether an address is on the internet, and outside this device's own networks.
-func public(addr netip.Addr, own []netip.Prefix) bool {
-	if addr = addr.Unmap(); nat64.Contains(addr) {
-		addr = netip.AddrFrom4([4]byte(addr.AsSlice()[12:]))
-	}
-	if !addr.IsGlobalUnicast() || addr.IsPrivate() || addr.Is6() && !publicIPv6.Contains(addr) {
-		return false
-	}
-	return !slices.ContainsFunc(slices.Concat(special, own), func(p netip.Prefix) bool { return p.Contains(addr) })
 }
 
 // ownNetworks lists the networks of this machine's interfaces, which under IPv6 have public addresses.
@@ -89,7 +61,7 @@ func (c *Client) resolve(ctx context.Context, host string) ([]netip.Addr, error)
 	}
 	own := c.ownNetworks()
 	for _, addr := range addrs {
-		if !public(addr, own) {
+		if !public.Is(addr) || public.Within(addr, own) {
 			return nil, fmt.Errorf("%w (it is at %s)", ErrNotPublic, addr.Unmap())
 		}
 	}

@@ -31,6 +31,8 @@ type Charter struct {
 	Publisher wire.Key
 	Keeper    wire.Key
 	Operators map[string]Operator
+	// Private lets the keeper list addresses that are not public.
+	Private   bool
 	Signature [64]byte
 	Unknown   Unknown
 }
@@ -44,14 +46,21 @@ type Operator struct {
 }
 
 // SignCharter gives the list its next charter. The list is then a draft, for the keeper to sign.
-func (l *List) SignCharter(publisher ed25519.PrivateKey, keeper wire.Key, operators map[string]Operator) {
-	c := &Charter{Number: 1, Publisher: publicHalf(publisher), Keeper: keeper, Operators: operators}
+func (l *List) SignCharter(publisher ed25519.PrivateKey, keeper wire.Key, operators map[string]Operator, private bool) {
+	c := &Charter{Number: 1, Publisher: publicHalf(publisher), Keeper: keeper, Operators: operators, Private: private}
 	if l.Charter != nil {
 		c.Number, c.Unknown = l.Charter.Number+1, l.Charter.Unknown
 	}
 	l.Charter, l.Publisher, l.Signature = c, wire.Key{}, [64]byte{}
 	c.Signature = [64]byte(ed25519.Sign(publisher, l.charterText()))
+	for _, role := range roles {
+		for i := range l.Servers(role) {
+			l.Servers(role)[i].PublicOnly = l.publicOnly()
+		}
+	}
 }
+
+func (l *List) publicOnly() bool { return l.HasKeeper() && !l.Charter.Private }
 
 func publicHalf(key ed25519.PrivateKey) wire.Key { return wire.Key(key[ed25519.SeedSize:]) }
 
@@ -60,8 +69,8 @@ func (l *List) charterText() []byte {
 	return append([]byte("keystead v3 charter\x00"), format.Encode([]any{covered, l.URL, l.successionTree()})...)
 }
 
-// delegated reports whether a key other than the publisher's signs the editions.
-func (l *List) delegated() bool { return l.Charter != nil && l.Charter.Keeper != l.Charter.Publisher }
+// HasKeeper reports whether a key other than the publisher's signs the editions.
+func (l *List) HasKeeper() bool { return l.Charter != nil && l.Charter.Keeper != l.Charter.Publisher }
 
 func (l *List) charterNumber() uint64 {
 	if l.Charter == nil {
@@ -121,11 +130,11 @@ func (c *Charter) fields() fields {
 		operators[name] = fields{{"key", hex.EncodeToString(o.Key[:])}}.with("seats", o.Seats, o.Seats > 1).withUnknown(o.Unknown).tree()
 	}
 	return fields{{"number", c.Number}, {"publisher", hex.EncodeToString(c.Publisher[:])}, {"keeper", hex.EncodeToString(c.Keeper[:])}}.
-		with("operators", operators, len(operators) > 0).withUnknown(c.Unknown)
+		with("operators", operators, len(operators) > 0).with("private", true, c.Private).withUnknown(c.Unknown)
 }
 
 func readCharter(o object) *Charter {
-	c := &Charter{Number: o.number("number", 1, maxCharter), Publisher: o.key("publisher"), Keeper: o.key("keeper")}
+	c := &Charter{Number: o.number("number", 1, maxCharter), Publisher: o.key("publisher"), Keeper: o.key("keeper"), Private: o.flag("private")}
 	if c.Number == 0 {
 		o.check("number", errors.New("is missing"))
 	}

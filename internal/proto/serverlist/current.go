@@ -104,6 +104,7 @@ func (l *List) readServers(list object, role wire.Role) (servers []wire.Server) 
 			l.Retiring = append(l.Retiring, e.Key)
 		}
 		l.SetTraits(role, e.Key, e.Traits)
+		e.PublicOnly = l.publicOnly()
 		servers, seen[e.Key] = append(servers, e.Server), i+1
 	}
 	return servers

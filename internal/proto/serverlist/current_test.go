@@ -45,7 +45,7 @@ func pool(relays, mailboxes int) *List {
 			l.SetTraits(role, s.Key, t)
 		}
 	}
-	l.SignCharter(keyOf("publisher"), publicHalf(keyOf("keeper")), operators)
+	l.SignCharter(keyOf("publisher"), publicHalf(keyOf("keeper")), operators, false)
 	l.Sign(keyOf("keeper"), time.Unix(1e9, 0))
 	return l
 }
@@ -112,7 +112,7 @@ func TestAKeeperCannotSayWhatOnlyThePublisherMay(t *testing.T) {
 		"a succession": func(l *List) {
 			l.HandOver(keeper, l.Charter.Publisher)
 		},
-		"a charter of its own": func(l *List) { l.SignCharter(keeper, publicHalf(keeper), l.Charter.Operators) },
+		"a charter of its own": func(l *List) { l.SignCharter(keeper, publicHalf(keeper), l.Charter.Operators, false) },
 		"a vouch":              func(l *List) { l.SetTraits(wire.Relay, l.Relays[3].Key, Traits{Vouch: Vouch(keeper, l.Relays[3].Key)}) },
 		"another's vouch":      func(l *List) { l.SetTraits(wire.Relay, l.Relays[3].Key, l.Traits(wire.Relay, l.Relays[0].Key)) },
 		"a serial that would pass for a later charter's": func(l *List) { l.Serial = 1 << serialBits },
@@ -130,7 +130,7 @@ func TestALaterCharterOutranksWhateverTheLastKeeperSigned(t *testing.T) {
 	stolen, next := pool(5, 5), pool(5, 5)
 	stolen.Serial = 1<<serialBits - 2
 	stolen.Sign(keyOf("keeper"), time.Now())
-	next.SignCharter(keyOf("publisher"), publicHalf(keyOf("heir")), next.Charter.Operators)
+	next.SignCharter(keyOf("publisher"), publicHalf(keyOf("heir")), next.Charter.Operators, false)
 	next.Sign(keyOf("heir"), time.Unix(1e9, 0))
 	stolen, next = mustParse(t, stolen.Marshal()), mustParse(t, next.Marshal())
 	if err := next.MayFollow(stolen); err != nil || next.Edition() <= stolen.Edition() {

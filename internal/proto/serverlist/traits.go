@@ -90,7 +90,7 @@ func (l *List) AnyCan(capability string) bool {
 // Vouched reports whether more than the keeper's word stands behind a server. Any other is a stranger.
 func (l *List) Vouched(role wire.Role, key wire.Key) bool {
 	t := l.Traits(role, key)
-	if l.delegated() {
+	if l.HasKeeper() {
 		return t.Vouch != [64]byte{} // See verifyVouches.
 	}
 	return t.Network == ""

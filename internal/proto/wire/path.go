@@ -31,6 +31,8 @@ type Server struct {
 	Key      Key    // pins the TLS certificate and verifies receipts
 	Operator string // a vault spreads its servers over operators
 	Token    string // for a private server
+	// PublicOnly says that a keeper has listed it, who may not send devices to their own networks. It follows from the list's charter.
+	PublicOnly bool
 }
 
 // Addrs returns the addresses of the two kinds that this release can dial, each in the list's order.

@@ -18,6 +18,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"keystead.example/keystead/internal/host/public"
 	"keystead.example/keystead/internal/host/udpport"
 	"keystead.example/keystead/internal/proto/datagram"
 	"keystead.example/keystead/internal/proto/serverlist"
@@ -60,7 +61,7 @@ func inRig(t *testing.T, test func(*rig)) {
 
 func (r *rig) start() {
 	r.Gateway = New(Config{
-		Dir: r.dir, List: r.edition.Load, Allowed: prefixes("127.0.0.0/24"), Port: port{rig: r}, LookUp: r.lookUp, Dial: r.dial,
+		Dir: r.dir, List: r.edition.Load, Allowed: public.Ranges("127.0.0.0/24"), Port: port{rig: r}, LookUp: r.lookUp, Dial: r.dial,
 		Count: func(int) bool { return true }, Logger: slog.New(slog.DiscardHandler),
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"keystead.example/keystead/internal/host/public"
 	"keystead.example/keystead/internal/host/wholefile"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
@@ -85,7 +86,7 @@ func (g *Gateway) find(name wire.Target, now time.Time) *target {
 func (g *Gateway) prove(t *target, server listed) {
 	var proved netip.AddrPort
 	found := g.resolve(server.Addrs)
-	allowed := slices.DeleteFunc(slices.Clone(found), func(a netip.AddrPort) bool { return !MaySend(a, g.config.Allowed) })
+	allowed := slices.DeleteFunc(slices.Clone(found), func(a netip.AddrPort) bool { return !public.MaySend(a, g.config.Allowed) })
 	for _, addr := range allowed[:min(len(allowed), maxAddrs)] {
 		if g.holdsKey(addr, wire.Key(server.Key)) {
 			proved = addr

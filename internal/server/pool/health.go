@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"keystead.example/keystead/internal/host/public"
 	"keystead.example/keystead/internal/proto/wire"
 )
 
@@ -14,6 +15,8 @@ const (
 	// The keeper believes that most servers have failed only after maxDoubted rounds in which leastWitnesses networks still answered.
 	// One would not do, since a server beside the keeper answers when their uplink is cut.
 	maxDoubted, leastWitnesses = 30, 3
+	// veteranAge is how long a stranger must have served before its silence can weigh against other veterans' answers.
+	veteranAge = 7 * day
 	// forgetAfter is how long a server that fails stays listed, and keeps its age.
 	forgetAfter = day
 )
@@ -33,40 +36,60 @@ type Report struct {
 // NetworkOf names the network of a public address.
 func NetworkOf(addr netip.Addr) string {
 	bits := 32
-	if addr = addr.Unmap(); addr.Is4() {
+	if addr = public.Host(addr); addr.Is4() {
 		bits = 16
 	}
 	return netip.PrefixFrom(addr, bits).Masked().String()
 }
 
+// jury is some of the members, whose answers in one round say whether the keeper's own network works.
+type jury struct {
+	serving, failing int
+	witnesses        []string // networks that answered, up to leastWitnesses
+}
+
+func (j *jury) hear(m *Member) {
+	if m.Last.Fault == "" && len(j.witnesses) < leastWitnesses && !slices.Contains(j.witnesses, m.Last.Network) {
+		j.witnesses = append(j.witnesses, m.Last.Network)
+	}
+	if m.serves() {
+		if j.serving++; m.Last.Fault != "" {
+			j.failing++
+		}
+	}
+}
+
+func (j *jury) mostFail() bool { return 2*j.failing > j.serving }
+
+func (j *jury) clearsTheKeeper() bool { return !j.mostFail() && len(j.witnesses) == leastWitnesses }
+
 // Observe takes one round of probes. It reports false if the fault seems to be the keeper's own, and then counts nothing.
 func (p *Pool) Observe(reports map[wire.Key]Report, now time.Time) (believed bool) {
 	var probed []*Member
-	var serving, failing int
-	witnesses := map[string]bool{}
+	var all, vouched, veterans jury
 	for _, m := range p.Members {
 		r, ok := reports[m.Key]
 		if !ok || !slices.Equal(r.Addrs, m.Addrs) { // It has joined or moved meanwhile.
 			continue
 		}
-		if probed, m.Last = append(probed, m), r; r.Fault == "" {
-			witnesses[r.Network] = true
+		probed, m.Last = append(probed, m), r
+		if all.hear(m); m.Vouched {
+			vouched.hear(m)
 		}
-		if m.serves() {
-			if serving++; r.Fault != "" {
-				failing++
-			}
+		if now.Sub(m.Joined) >= veteranAge {
+			veterans.hear(m)
 		}
 	}
-	if len(witnesses) == 0 {
+	if len(all.witnesses) == 0 {
 		p.Doubted = 0
 		return probed == nil
 	}
-	mostFail := 2*failing > serving
-	if p.Doubted++; !mostFail || len(witnesses) < leastWitnesses {
+	// Anybody can bring servers that fall silent, but nobody can take the others' answers away.
+	inDoubt := all.mostFail() && !vouched.clearsTheKeeper() && !veterans.clearsTheKeeper()
+	if p.Doubted++; !inDoubt || len(all.witnesses) < leastWitnesses {
 		p.Doubted = 0
 	}
-	believed = !mostFail || p.Doubted > maxDoubted
+	believed = !inDoubt || p.Doubted > maxDoubted
 	for _, m := range probed {
 		if believed || m.Last.Fault == "" { // A pass is no fault of the keeper's.
 			m.take(m.Last)

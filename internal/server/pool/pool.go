@@ -60,11 +60,12 @@ type Pool struct {
 func (p *Pool) SetCharter(charter *serverlist.List) {
 	p.charter = charter
 	for _, m := range p.Members {
-		m.Vouched = p.vouched(m.Registration)
+		m.Vouched = p.Vouches(m.Registration)
 	}
 }
 
-func (p *Pool) vouched(r Registration) bool {
+// Vouches reports whether an operator of the charter has signed for a server.
+func (p *Pool) Vouches(r Registration) bool {
 	return p.charter.Charter.VouchHolds(r.server(r.Addrs), r.Vouch)
 }
 
@@ -129,7 +130,7 @@ func (p *Pool) Admit(r Registration, probed *Report, now time.Time) error {
 	if r.has(wire.Mailbox) && !next.has(wire.Mailbox) {
 		next.Joined = now // Time as a relay earns no trust with deposits.
 	}
-	next.Registration, next.Vouched = r, p.vouched(r)
+	next.Registration, next.Vouched = r, p.Vouches(r)
 	switch {
 	case needsProbe && probed == nil:
 		return errors.New("the server has to be probed again")

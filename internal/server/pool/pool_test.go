@@ -18,7 +18,7 @@ import (
 
 func keyOf(n int) ed25519.PrivateKey { return ed25519.NewKeyFromSeed(fmt.Appendf(nil, "%32d", n)) }
 
-func public(key ed25519.PrivateKey) wire.Key { return wire.Key(key[ed25519.SeedSize:]) }
+func publicHalf(key ed25519.PrivateKey) wire.Key { return wire.Key(key[ed25519.SeedSize:]) }
 
 var (
 	publisher, keeper = keyOf(-1), keyOf(-2)
@@ -36,9 +36,9 @@ type world struct {
 func newWorld(t *testing.T) *world {
 	charter, named := &serverlist.List{URL: "http://pool.example/"}, map[string]serverlist.Operator{}
 	for name, key := range operators {
-		named[name] = serverlist.Operator{Key: public(key)}
+		named[name] = serverlist.Operator{Key: publicHalf(key)}
 	}
-	charter.SignCharter(publisher, public(keeper), named)
+	charter.SignCharter(publisher, publicHalf(keeper), named, false)
 	w := &world{T: t, Pool: new(Pool), now: time.Unix(1_800_000_000, 0).UTC(), list: new(serverlist.List)}
 	w.SetCharter(charter)
 	return w
@@ -48,7 +48,7 @@ func newWorld(t *testing.T) *world {
 func (w *world) wish(role wire.Role, operator string) Registration {
 	w.made++
 	r := Registration{
-		Pool: public(publisher), Time: w.now, Key: public(keyOf(w.made)), Addrs: []string{fmt.Sprintf("s%d.example:443", w.made)},
+		Pool: publicHalf(publisher), Time: w.now, Key: publicHalf(keyOf(w.made)), Addrs: []string{fmt.Sprintf("s%d.example:443", w.made)},
 		Roles: []wire.Role{role}, Can: []string{serverlist.Editions}, Operator: operator, Size: 1,
 	}
 	if key, ok := operators[operator]; ok {
@@ -238,8 +238,8 @@ func TestTheHistoryIsAllThatAKeeperNeeds(t *testing.T) {
 
 func TestBadRegistrations(t *testing.T) {
 	for want, change := range map[string]func(*Registration){
-		"not signed":  func(r *Registration) { r.Key = public(keeper) },
-		"this pool's": func(r *Registration) { r.Pool = public(keeper) },
+		"not signed":  func(r *Registration) { r.Key = publicHalf(keeper) },
+		"this pool's": func(r *Registration) { r.Pool = publicHalf(keeper) },
 		"clock":       func(r *Registration) { r.Time = r.Time.Add(2 * day) },
 		"size":        func(r *Registration) { r.Size = MaxSize + 1 },
 		"release":     func(r *Registration) { r.Release = "\x1b[2J" },
@@ -276,4 +276,26 @@ func FuzzRegistration(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestStrangersWhoFallSilentDelayNothing(t *testing.T) {
+	for operator, age := range map[string]time.Duration{"a": 0, "": veteranAge} {
+		w := newWorld(t)
+		honest := w.add(5, wire.Relay, operator)
+		w.now = w.now.Add(age)
+		silent := append(w.add(50, wire.Relay, ""), honest[0])
+		w.rounds(inARow, silent...)
+		w.wantRetiring(fmt.Sprintf("beside servers of %q", operator), silent...)
+	}
+}
+
+func TestVouchedServersBesideTheKeeperDoNotClearIt(t *testing.T) {
+	w := newWorld(t)
+	for range 5 {
+		if err := w.admit(w.wish(wire.Relay, "a"), "the keeper's"); err != nil {
+			t.Fatal(err)
+		}
+	}
+	w.rounds(2*maxDoubted, w.add(50, wire.Relay, "")...)
+	w.wantRetiring("with the uplink cut")
 }

@@ -26,6 +26,8 @@ func charterCommands() []*cobra.Command {
 	f.String("keeper", "", "the public `key` that signs editions from now on (default: as before)")
 	f.String("url", "", "the `address` at which editions are published")
 	f.StringArray("operator", nil, "vouch for an operator, as `NAME=KEY`, or NAME=KEY:2 to give it two of a vault's mailboxes")
+	// --private is off because whoever the keeper lists could then send devices to their own networks. Set it for a list within one network. See journal/the-keeper.md.
+	f.Bool("private", false, "let devices dial the private and loopback addresses that the keeper lists (default: as before)")
 	f.StringArray("drop", nil, "stop vouching for the operator with this `name`")
 	vouch := &cobra.Command{
 		Use: "vouch --key KEYFILE", Short: "Add an operator's signature to its servers' lines, from standard input", Args: cobra.NoArgs, RunE: listVouch,
@@ -50,8 +52,11 @@ func listCharter(cmd *cobra.Command, args []string) error {
 		return fmt.Errorf("the publisher of %s is %x: give that key, or pass the list on with `list roll`", args[0], publisher)
 	}
 	keeper, operators := publicHalf(key), map[string]serverlist.Operator{}
+	private, _ := cmd.Flags().GetBool("private")
 	if c := list.Charter; c != nil {
-		keeper = c.Keeper
+		if keeper = c.Keeper; !cmd.Flags().Changed("private") {
+			private = c.Private
+		}
 		maps.Copy(operators, c.Operators)
 	}
 	if text := cmd.Flag("keeper").Value.String(); text != "" {
@@ -65,7 +70,7 @@ func listCharter(cmd *cobra.Command, args []string) error {
 	if url := cmd.Flag("url").Value.String(); url != "" {
 		list.URL = url
 	}
-	list.SignCharter(key, keeper, operators)
+	list.SignCharter(key, keeper, operators, private)
 	for _, role := range []wire.Role{wire.Relay, wire.Mailbox} {
 		for _, s := range list.Servers(role) {
 			if t := list.Traits(role, s.Key); t.Vouch != [64]byte{} && !list.Charter.VouchHolds(s, t.Vouch) {

@@ -18,7 +18,9 @@ import (
 	"keystead.example/keystead/internal/server/listcopy"
 )
 
-func (o *Options) isGateway() bool { return o.Role == wire.Relay && o.Follow != "" && !o.NoGateway }
+func (o *Options) isGateway() bool {
+	return (o.Role == wire.Relay || o.Join.asRelayToo) && o.Follow != "" && !o.NoGateway
+}
 
 func (o *Options) addGatewayFlags(f *pflag.FlagSet) {
 	// Both are off by default: Options says why, and when to set them.

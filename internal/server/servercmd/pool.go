@@ -4,20 +4,23 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
+	"net/url"
 	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/net/netutil"
 	"golang.org/x/sync/errgroup"
 
+	"keystead.example/keystead/internal/host/certificate"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/release"
@@ -45,9 +48,12 @@ type PoolOptions struct {
 	// AllowPrivate admits loopback and private addresses. It is off because anybody could then aim the keeper, and
 	// all devices, at their own networks. Turn it on for a pool within one network. See journal/the-keeper.md.
 	AllowPrivate bool
-	Logger       *slog.Logger
-	Ready        func(address string) // is given URL#KEY
-	Now          func() time.Time     // for tests and the lab
+	// Certificate, if given, has it speak HTTPS, which a browser needs. TrustedProxies may name their clients.
+	Certificate    certificate.Source
+	TrustedProxies []netip.Prefix
+	Logger         *slog.Logger
+	Ready          func(address string) // is given URL#KEY
+	Now            func() time.Time     // for tests and the lab
 }
 
 // PoolCommand returns the pool command. If adjust is not nil, it may change the options after the flags have been read.
@@ -65,6 +71,8 @@ func PoolCommand(adjust func(*PoolOptions) error) *cobra.Command {
 	f.DurationVar(&o.ProbeEvery, "probe-every", defaultProbeEvery, "how often each server is probed")
 	// --allow-private is off by default: PoolOptions says why, and when to set it.
 	f.BoolVar(&o.AllowPrivate, "allow-private", false, "admit loopback and private addresses")
+	o.Certificate.AddFlags(f)
+	addProxyFlag(f, &o.TrustedProxies)
 	f.StringVar(&o.MetricsListen, "metrics-listen", "127.0.0.1:0", "`address` for /metrics and /healthz, noted in DIR/"+MetricsFile+"; empty for none")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -93,6 +101,8 @@ type keeper struct {
 	changed chan struct{}
 	served  atomic.Pointer[servedEdition]
 
+	strangersProbes, vouchedProbes seats // for registrations
+
 	mu      sync.Mutex
 	pool    pool.Pool
 	charter *serverlist.List
@@ -114,11 +124,16 @@ func RunPool(ctx context.Context, o PoolOptions) error {
 	}
 	defer ln.Close()
 	k := &keeper{PoolOptions: o, prober: newProber(o.AllowPrivate), changed: make(chan struct{}, 1)}
+	k.strangersProbes.most, k.vouchedProbes.most = requestsAtOnce, requestsAtOnce
 	unlock, err := k.open(ln.Addr())
 	if err != nil {
 		return err
 	}
 	defer unlock()
+	site, obtain, err := k.secure(seatedListener{ln, &seats{most: maxKeeperConns}})
+	if err != nil {
+		return err
+	}
 	registry := newRegistry()
 	k.metrics = newKeeperMetrics(registry)
 	if err := k.publish(); err != nil && k.served.Load() == nil { // On a full disk the stored edition is still served.
@@ -138,7 +153,8 @@ func RunPool(ctx context.Context, o PoolOptions) error {
 	address := fmt.Sprintf("%s#%x", k.charter.URL, k.charter.Charter.Publisher)
 	o.Logger.Info("listening", "role", "keeper", "listen", ln.Addr().String(), "list", address, "release", release.Build())
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return web.Serve(netutil.LimitListener(ln, maxKeeperConns)) })
+	group.Go(func() error { return web.Serve(site) })
+	go obtain(ctx)
 	group.Go(func() error { k.probeRounds(ctx); return nil })
 	group.Go(func() error { k.publishChanges(ctx); return web.Close() })
 	if o.Ready != nil {
@@ -150,14 +166,34 @@ func RunPool(ctx context.Context, o PoolOptions) error {
 	return k.publish()
 }
 
-func defaultPoolURL(listening net.Addr) (string, error) {
+// secure adds TLS, if the keeper has a certificate.
+func (k *keeper) secure(ln net.Listener) (_ net.Listener, obtain func(context.Context), err error) {
+	if !k.Certificate.Given() {
+		return ln, func(context.Context) {}, nil
+	}
+	u, _ := url.Parse(k.charter.URL) // The charter has been parsed.
+	if u.Scheme != "https" {
+		return nil, nil, fmt.Errorf("with a certificate the list's address must begin with https://, and the charter has %s\nhint: to move the list, run `%s`", u, k.moveCommand())
+	}
+	config, obtain, err := k.Certificate.Open(k.file(acmeDir), []string{u.Hostname()}, k.Logger)
+	if err != nil {
+		return nil, nil, err
+	}
+	return tls.NewListener(ln, config), obtain, nil
+}
+
+func (k *keeper) defaultURL(listening net.Addr) (string, error) {
 	tcp := listening.(*net.TCPAddr)
 	host := tcp.IP.String()
 	var err error
 	if tcp.IP.IsUnspecified() {
 		host, err = os.Hostname()
 	}
-	return "http://" + net.JoinHostPort(host, fmt.Sprint(tcp.Port)) + "/servers.json", err
+	scheme := "http://"
+	if k.Certificate.Given() {
+		scheme = "https://"
+	}
+	return scheme + net.JoinHostPort(host, fmt.Sprint(tcp.Port)) + "/servers.json", err
 }
 
 func pause(ctx context.Context, d time.Duration) bool {

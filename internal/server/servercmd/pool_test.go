@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -23,6 +24,8 @@ import (
 	"testing"
 	"time"
 
+	"keystead.example/keystead/internal/host/transport"
+	"keystead.example/keystead/internal/proto/datagram"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
@@ -314,5 +317,58 @@ func TestAVouchedServerJoinsAndLeaves(t *testing.T) {
 	get(k.url + "?status") // It waits for the edition to have been counted.
 	if _, text := get(status + "/metrics"); !strings.Contains(text, `keystead_pool_servers{state="draining"} 1`) {
 		t.Errorf("metrics:\n%s", text)
+	}
+}
+
+func TestOnlyTheCharterLetsDevicesDialPrivateAddresses(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	k := keep(t, PoolOptions{Dir: dir, AllowPrivate: true})
+	launch(t, Options{Role: wire.Relay, Join: Join{Address: k.address}})
+	list := k.await(t, "a relay", func(l *serverlist.List) bool { return l.Relays != nil })
+	if err := probe(t.Context(), list.Relays[0], false); err != nil {
+		t.Error(err)
+	}
+	k.stop()
+	must(exec.CommandContext(t.Context(), "keystead-server", "list", "charter", filepath.Join(dir, charterFile), "--key", filepath.Join(dir, publisherFile), "--private=false").Output())
+	if err := RunPool(t.Context(), PoolOptions{Dir: dir, Listen: "127.0.0.1:0", AllowPrivate: true}); err == nil || !strings.Contains(err.Error(), "--private") {
+		t.Errorf("under a charter without it: %v", err)
+	}
+	// A keeper that lists such an address anyway sends no device there, and cannot say that it may.
+	list.Charter = must(serverlist.Parse(must(os.ReadFile(filepath.Join(dir, charterFile))))).Charter
+	keeperKey := must(server.LoadKey(dir))
+	list.Sign(keeperKey, time.Now())
+	if err := probe(t.Context(), must(serverlist.Parse(list.Marshal())).Relays[0], false); !errors.Is(err, transport.ErrNotPublic) {
+		t.Errorf("a device's dial: %v", err)
+	}
+	list.Charter.Private = true
+	list.Sign(keeperKey, time.Now())
+	if _, err := serverlist.Parse(list.Marshal()); !errors.Is(err, serverlist.ErrCharter) {
+		t.Errorf("the keeper's own word: %v", err)
+	}
+}
+
+func TestBothOnOnePortIsAGateway(t *testing.T) {
+	t.Parallel()
+	k := keep(t, PoolOptions{Dir: t.TempDir(), AllowPrivate: true})
+	far := launch(t, Options{Role: wire.Mailbox, Join: Join{Address: k.address}}).entry
+	k.await(t, "a mailbox", func(l *serverlist.List) bool { return l.Mailboxes != nil })
+	cmd := exec.CommandContext(t.Context(), "keystead-server", "both", "--dir", t.TempDir(), "--listen", "127.0.0.1:0", "--join", k.address, "--gateway-allow", "127.0.0.1")
+	must(0, cmd.Start())
+	t.Cleanup(func() { _ = cmd.Wait() })
+	list := k.await(t, "a relay", func(l *serverlist.List) bool { return l.Relays != nil })
+	if !list.Can(wire.Relay, list.Relays[0].Key, serverlist.Gateway) {
+		t.Fatalf("the list is %s", list.Marshal())
+	}
+	direct := must(transport.Dialer{AsksTicket: true}.Connect(t.Context(), far, wire.Name{}))
+	defer direct.Close()
+	conn := must(transport.Dialer{}.Connect(t.Context(), list.Relays[0], wire.Name{}))
+	defer conn.Close()
+	must(0, conn.SetDeadline(time.Now().Add(2*time.Minute)))
+	for answered := false; !answered; time.Sleep(20 * time.Millisecond) { // It may not have the edition yet.
+		exchange, _ := datagram.NewExchange(direct.Ticket(wire.Name{}), &wire.Ping{})
+		must(conn.Write(wire.Append(nil, &wire.Forward{To: wire.TargetOf(wire.Mailbox, far.Key), Data: exchange.Try(rand.Reader, time.Now(), 0)[0]})))
+		progress, _ := exchange.Take(must(wire.Read(conn)).(*wire.Forwarded).Data)
+		answered = progress.Answer != nil
 	}
 }

@@ -14,10 +14,10 @@ import (
 	"sync"
 	"time"
 
+	"keystead.example/keystead/internal/host/public"
 	"keystead.example/keystead/internal/host/transport"
 	"keystead.example/keystead/internal/proto/datagram"
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/server/gateway"
 	"keystead.example/keystead/internal/server/pool"
 )
 
@@ -31,10 +31,7 @@ const (
 var errNotPublic = errors.New("the address is not public; a pool within one network needs --allow-private")
 
 // privateRanges is what --allow-private adds. Link-local addresses, where a cloud's metadata is, are never probed.
-var privateRanges = []netip.Prefix{
-	netip.MustParsePrefix("127.0.0.0/8"), netip.MustParsePrefix("10.0.0.0/8"), netip.MustParsePrefix("172.16.0.0/12"),
-	netip.MustParsePrefix("192.168.0.0/16"), netip.MustParsePrefix("100.64.0.0/10"), netip.MustParsePrefix("::1/128"), netip.MustParsePrefix("fc00::/7"),
-}
+var privateRanges = public.Ranges("127.0.0.0/8", "10.0.0.0/8", "172.16.0.0/12", "192.168.0.0/16", "100.64.0.0/10", "::1/128", "fc00::/7")
 
 // prober uses servers as two devices of one vault would.
 type prober struct {
@@ -57,7 +54,7 @@ func (p prober) dial(ctx context.Context, _, hostPort string) (net.Conn, error) 
 	if err != nil || len(addrs) == 0 {
 		return nil, errors.New("the name does not resolve") // The error would name the keeper's own resolver.
 	}
-	if slices.ContainsFunc(addrs, func(to netip.AddrPort) bool { return !gateway.MaySend(to, p.allowed) }) {
+	if slices.ContainsFunc(addrs, func(to netip.AddrPort) bool { return !public.MaySend(to, p.allowed) }) {
 		return nil, errNotPublic
 	}
 	return transport.DialAny(ctx, addrs)
@@ -127,7 +124,7 @@ func (p prober) visit(ctx context.Context, s wire.Server, asMailbox bool, r *poo
 		return err
 	}
 	// Private servers share a few ranges, and whoever allowed them needs no cap.
-	if r.Took, r.Network = time.Since(began), author.Addr().String(); gateway.MaySend(author.Addr(), nil) {
+	if r.Took, r.Network = time.Since(began), author.Addr().String(); public.Is(author.Addr().Addr()) {
 		r.Network = pool.NetworkOf(author.Addr().Addr())
 	}
 	if ticket := reader.Ticket(channel); ticket != nil && reader.IsDirect() {

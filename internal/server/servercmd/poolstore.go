@@ -110,7 +110,7 @@ func (k *keeper) catchUp() error {
 
 // foundCharter makes the publisher's key and the first charter, unless there is one.
 func (k *keeper) foundCharter(listening net.Addr) error {
-	guess, err := defaultPoolURL(listening)
+	guess, err := k.defaultURL(listening)
 	if err != nil {
 		return err
 	}
@@ -127,7 +127,7 @@ func (k *keeper) foundCharter(listening net.Addr) error {
 		if k.URL == "" {
 			charter.URL = guess
 		}
-		charter.SignCharter(publisher, publicHalf(k.key), nil)
+		charter.SignCharter(publisher, publicHalf(k.key), nil, k.AllowPrivate)
 		if _, err := serverlist.Parse(charter.Marshal()); err != nil {
 			return fmt.Errorf("--url: %w", err)
 		}
@@ -141,13 +141,17 @@ func (k *keeper) foundCharter(listening net.Addr) error {
 	if err := k.readCharter(); err != nil {
 		return err
 	}
-	hint := "keystead-server list charter " + path + " --key " + publisherFile + " --url URL"
+	hint := k.moveCommand()
 	if k.URL != "" && k.URL != k.charter.URL {
 		return fmt.Errorf("the charter has the address %s\nhint: to move the list, run `%s`", k.charter.URL, hint)
 	} else if k.URL == "" && (guess != k.charter.URL || listening.(*net.TCPAddr).IP.IsUnspecified()) {
 		k.Logger.Warn("check that others reach this keeper at the charter's address", "url", k.charter.URL, "to_change_it", hint)
 	}
 	return nil
+}
+
+func (k *keeper) moveCommand() string {
+	return "keystead-server list charter " + k.file(charterFile) + " --key " + publisherFile + " --url URL"
 }
 
 // readOrders reads what a person may change while the keeper runs.
@@ -165,6 +169,9 @@ func (k *keeper) readCharter() error {
 	}
 	if c.Charter == nil || c.Charter.Keeper != publicHalf(k.key) || c.URL == "" {
 		return fmt.Errorf("%s must have a charter with a url, that names the keeper %x", path, publicHalf(k.key))
+	}
+	if k.AllowPrivate && !c.Charter.Private {
+		return fmt.Errorf("under the charter, devices would refuse the addresses that --allow-private admits\nhint: run `keystead-server list charter %s --key %s --private`", path, publisherFile)
 	}
 	if k.charter != nil && c.Charter.Signature == k.charter.Charter.Signature {
 		return nil

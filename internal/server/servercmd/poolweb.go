@@ -1,6 +1,8 @@
 package servercmd
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"hash/maphash"
 	"io"
@@ -12,7 +14,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"keystead.example/keystead/internal/server/gateway"
+	"keystead.example/keystead/internal/host/public"
+	"keystead.example/keystead/internal/server"
 	"keystead.example/keystead/internal/server/pool"
 )
 
@@ -23,18 +26,23 @@ const (
 	sourceEvery, sourceBurst = 3 * time.Second, 30
 	// Sources share a fixed number of allowances, so that no crowd of them takes memory.
 	sourceBuckets = 4096
-	// requestsAtOnce bounds the probes that registrations cause, and the proofs that are being checked.
+	// A network has as much as a few sources, or one IPv6 customer could use up every allowance.
+	sourcesPerNetwork = 8
+	// requestsAtOnce bounds each kind of request that takes time or memory.
 	requestsAtOnce = 64
 	maxPostedProof = 1 << 20
 	// roundsPerRegistration is how often a server says again that it is there.
 	roundsPerRegistration = 10
 )
 
+var errCrowded = errors.New("too many requests; try again soon")
+
 // handler tells requests apart by their method and query, so that the list may have any path.
 func (k *keeper) handler() http.Handler {
 	limit := k.limiter()
-	register, convict, status := limit(k.register), limit(k.convict), limit(k.statusPage)
+	register, convict, status := limit(k.register), limit(k.seated(k.convict)), limit(k.seated(k.statusPage))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Access-Control-Allow-Origin", "*") // All is public, and browsers are devices too.
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Content-Type", "text/plain; charset=utf-8")
 		switch query := r.URL.RawQuery; {
@@ -45,7 +53,7 @@ func (k *keeper) handler() http.Handler {
 		case r.Method != http.MethodGet && r.Method != http.MethodHead:
 			http.Error(w, "post to ?join or ?proof", http.StatusMethodNotAllowed)
 		case query == "address":
-			fmt.Fprintln(w, sourceOf(r).Addr())
+			fmt.Fprintln(w, k.sourceOf(r))
 		case query == "status" || r.URL.Path == "/" && strings.Contains(r.Header.Get("Accept"), "text/html"):
 			status(w, r)
 		default:
@@ -54,38 +62,62 @@ func (k *keeper) handler() http.Handler {
 	})
 }
 
-func sourceOf(r *http.Request) netip.AddrPort {
-	from, _ := netip.ParseAddrPort(r.RemoteAddr)
-	return netip.AddrPortFrom(from.Addr().Unmap(), from.Port())
+func (k *keeper) sourceOf(r *http.Request) netip.Addr {
+	return server.ClientAddr(r, k.TrustedProxies).Addr().Unmap()
+}
+
+// allowances limits the rate of each key.
+type allowances struct {
+	seed    maphash.Seed
+	buckets [sourceBuckets]*rate.Limiter
+}
+
+func newAllowances(sources int) *allowances {
+	a := &allowances{seed: maphash.MakeSeed()}
+	for i := range a.buckets {
+		a.buckets[i] = rate.NewLimiter(rate.Every(sourceEvery/time.Duration(sources)), sourceBurst*sources)
+	}
+	return a
+}
+
+func (a *allowances) of(key string) *rate.Limiter {
+	return a.buckets[maphash.String(a.seed, key)%sourceBuckets]
 }
 
 func (k *keeper) limiter() func(http.HandlerFunc) http.HandlerFunc {
-	seed, running := maphash.MakeSeed(), make(chan struct{}, requestsAtOnce)
-	var buckets [sourceBuckets]*rate.Limiter
-	for i := range buckets {
-		buckets[i] = rate.NewLimiter(rate.Every(sourceEvery), sourceBurst)
-	}
-	allow := func(from netip.AddrPort) bool {
-		if k.AllowPrivate && !gateway.MaySend(from, nil) {
+	sources, networks := newAllowances(1), newAllowances(sourcesPerNetwork)
+	allow := func(from netip.Addr) bool {
+		if k.AllowPrivate && !public.Is(from) {
 			return true
 		}
-		source, _ := from.Addr().Prefix(min(from.Addr().BitLen(), 48))
-		return buckets[maphash.Comparable(seed, source)%sourceBuckets].Allow()
+		prefix, _ := from.Prefix(min(from.BitLen(), 48))
+		source := sources.of(prefix.String())
+		// A request that either refuses costs the other nothing.
+		return source.Tokens() >= 1 && networks.of(pool.NetworkOf(from)).Allow() && source.Allow()
 	}
 	return func(serve http.HandlerFunc) http.HandlerFunc {
 		return func(w http.ResponseWriter, r *http.Request) {
-			if allow(sourceOf(r)) {
-				select {
-				case running <- struct{}{}:
-					defer func() { <-running }()
-					serve(w, r)
-					return
-				default:
-				}
+			if allow(k.sourceOf(r)) {
+				serve(w, r)
+			} else {
+				k.refuse(w, errCrowded)
 			}
-			k.metrics.requests.WithLabelValues("limited").Inc()
-			http.Error(w, "too many requests; try again soon", http.StatusTooManyRequests)
 		}
+	}
+}
+
+// seated is for requests that wait on nothing but their own connection.
+func (k *keeper) seated(serve http.HandlerFunc) http.HandlerFunc {
+	places := &seats{most: requestsAtOnce}
+	return func(w http.ResponseWriter, r *http.Request) {
+		conn := http.NewResponseController(w)
+		leave, ok := places.take(k.sourceOf(r), func() { _, _ = conn.SetReadDeadline(time.Now()), conn.SetWriteDeadline(time.Now()) })
+		if !ok {
+			k.refuse(w, errCrowded)
+			return
+		}
+		defer leave()
+		serve(w, r)
 	}
 }
 
@@ -94,7 +126,6 @@ func (k *keeper) edition(w http.ResponseWriter, r *http.Request) {
 	h.Set("ETag", e.tag)
 	h.Set("Cache-Control", "no-cache")
 	h.Set("Vary", "Accept-Encoding")
-	h.Set("Access-Control-Allow-Origin", "*") // It is public, and browsers follow it too.
 	if strings.Contains(r.Header.Get("If-None-Match"), e.tag) {
 		k.metrics.requests.WithLabelValues("unchanged").Inc()
 		w.WriteHeader(http.StatusNotModified)
@@ -112,8 +143,12 @@ func (k *keeper) edition(w http.ResponseWriter, r *http.Request) {
 }
 
 func (k *keeper) refuse(w http.ResponseWriter, err error) {
-	k.metrics.requests.WithLabelValues("refused").Inc()
-	http.Error(w, err.Error(), http.StatusBadRequest)
+	outcome, status := "refused", http.StatusBadRequest
+	if errors.Is(err, errCrowded) {
+		outcome, status = "limited", http.StatusTooManyRequests
+	}
+	k.metrics.requests.WithLabelValues(outcome).Inc()
+	http.Error(w, err.Error(), status)
 }
 
 func (k *keeper) register(w http.ResponseWriter, r *http.Request) {
@@ -139,13 +174,26 @@ func (k *keeper) admit(r *http.Request) (standing string, err error) {
 	}
 	k.mu.Lock()
 	needsProbe, err := k.pool.Check(wish, k.Now())
+	places := &k.strangersProbes
+	if k.pool.Vouches(wish) {
+		places = &k.vouchedProbes
+	}
 	k.mu.Unlock()
 	if err != nil {
 		return "", err
 	}
 	var report *pool.Report
 	if needsProbe {
-		report = new(k.prober.probe(r.Context(), wish))
+		ctx, cancel := context.WithCancel(r.Context())
+		defer cancel()
+		leave, ok := places.take(k.sourceOf(r), cancel)
+		if !ok {
+			return "", errCrowded
+		}
+		report = new(k.prober.probe(ctx, wish))
+		if leave(); ctx.Err() != nil {
+			return "", errCrowded
+		}
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()

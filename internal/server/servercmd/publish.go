@@ -106,10 +106,10 @@ func listRoll(cmd *cobra.Command, args []string) error {
 	}
 	list.HandOver(old, publicHalf(next))
 	if c := list.Charter; c != nil && c.Keeper != c.Publisher {
-		list.SignCharter(next, c.Keeper, c.Operators) // The keeper signs it.
+		list.SignCharter(next, c.Keeper, c.Operators, c.Private) // The keeper signs it.
 		return writeList(cmd, args[0], list)
 	} else if c != nil {
-		list.SignCharter(next, publicHalf(next), c.Operators)
+		list.SignCharter(next, publicHalf(next), c.Operators, c.Private)
 	}
 	list.Sign(next, time.Now())
 	return writeList(cmd, args[0], list)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net/netip"
 	"os"
 	"os/signal"
 	"runtime/debug"
@@ -61,7 +62,6 @@ func ServeCommand(role wire.Role, adjust func(*Options) error) *cobra.Command {
 type serveFlags struct {
 	Options
 	logJSON, untilStdin bool
-	proxies             []string
 }
 
 func newServeFlags(cmd *cobra.Command, role wire.Role) *serveFlags {
@@ -69,16 +69,6 @@ func newServeFlags(cmd *cobra.Command, role wire.Role) *serveFlags {
 	cmd.Flags().SortFlags = false
 	cmd.Flags().StringVar(&o.Dir, "dir", "", "`folder` for keys and data")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
-	cmd.PreRunE = func(*cobra.Command, []string) error {
-		for _, text := range o.proxies {
-			p, err := parseRange(text)
-			if err != nil {
-				return fmt.Errorf("--trusted-proxy %q is %w", text, err)
-			}
-			o.TrustedProxies = append(o.TrustedProxies, p)
-		}
-		return nil
-	}
 	return o
 }
 
@@ -87,9 +77,7 @@ func (o *serveFlags) addShared(f *pflag.FlagSet) {
 	// each WebSocket needs a goroutine: an idle TCP client took 16.2 KiB that way, against 8.2 (journal/relay-event-loop.md).
 	// Turn it on behind such a proxy; journal/idle-behind-proxies.md has what that costs devices.
 	f.StringVar(&o.WSListen, "ws-listen", "", "plain-HTTP `address` for WebSockets from a reverse proxy")
-	// --trusted-proxy gives each client of a proxy its own limits; nothing was measured. It is empty because anyone
-	// can write that header. With --ws-listen, name your own proxy. Nearest entry: journal/idle-behind-proxies.md.
-	f.StringSliceVar(&o.proxies, "trusted-proxy", nil, "`address` or CIDR whose X-Forwarded-For is believed")
+	addProxyFlag(f, &o.TrustedProxies)
 	o.Certificate.AddFlags(f)
 	f.StringVar(&o.MetricsListen, "metrics-listen", o.MetricsListen, "`address` for /metrics and /healthz, noted in DIR/"+MetricsFile+"; empty for none")
 	f.StringVar(&o.Operator, "operator", "", "`name` of whoever runs it; a vault spreads over operators")
@@ -115,6 +103,21 @@ func (o *serveFlags) addShared(f *pflag.FlagSet) {
 	f.BoolVar(&o.untilStdin, "until-stdin-closes", false, "also stop when standard input closes")
 	cobra.CheckErr(f.MarkHidden("until-stdin-closes"))
 	limitFlags(f, &o.Options)
+}
+
+// --trusted-proxy gives each client of a proxy its own limits; nothing was measured. It is empty because anyone
+// can write that header. Behind a reverse proxy, name that. Nearest entry: journal/idle-behind-proxies.md.
+func addProxyFlag(f *pflag.FlagSet, trusted *[]netip.Prefix) {
+	f.Func("trusted-proxy", "`address` or CIDR whose X-Forwarded-For is believed", func(texts string) error {
+		for text := range strings.SplitSeq(texts, ",") {
+			p, err := parseRange(text)
+			if err != nil {
+				return err
+			}
+			*trusted = append(*trusted, p)
+		}
+		return nil
+	})
 }
 
 // TuneProcess sets the collector's pace for a process that runs a server.

@@ -1,4 +1,4 @@
-package gateway
+package public
 
 import (
 	"net/netip"
@@ -7,7 +7,7 @@ import (
 
 // Nothing here is dialled: the rule is a function of the address alone.
 func TestOnlyPublicAddressesMayBeSentTo(t *testing.T) {
-	for _, text := range []string{"1.1.1.1:443", "100.128.0.1:7444", "172.32.0.1:1", "[2a00:1450::1]:443", "[::ffff:9.9.9.9]:443"} {
+	for _, text := range []string{"1.1.1.1:443", "100.128.0.1:7444", "172.32.0.1:1", "[2a00:1450::1]:443", "[::ffff:9.9.9.9]:443", "[64:ff9b::909:909]:443"} {
 		if !MaySend(netip.MustParseAddrPort(text), nil) {
 			t.Errorf("%s is refused", text)
 		}
@@ -29,12 +29,12 @@ func TestOnlyPublicAddressesMayBeSentTo(t *testing.T) {
 
 func TestAnOperatorAllowsOnlyTheHostsOfHisRanges(t *testing.T) {
 	for text, want := range map[string]bool{"10.1.0.5:1": true, "[::ffff:10.1.0.5]:1": true, "10.2.0.5:1": false, "127.0.0.1:1": false} {
-		if got := MaySend(netip.MustParseAddrPort(text), prefixes("10.1.0.0/16")); got != want {
+		if got := MaySend(netip.MustParseAddrPort(text), Ranges("10.1.0.0/16")); got != want {
 			t.Errorf("%s: %v", text, got)
 		}
 	}
 	for _, text := range []string{"169.254.169.254:80", "224.0.0.251:5353", "0.0.0.0:1", "255.255.255.255:1"} {
-		if MaySend(netip.MustParseAddrPort(text), prefixes("0.0.0.0/0")) {
+		if MaySend(netip.MustParseAddrPort(text), Ranges("0.0.0.0/0")) {
 			t.Errorf("%s is allowed with all others", text)
 		}
 	}
