@@ -11,6 +11,7 @@ import (
 	"keystead.example/keystead/internal/device/naming"
 	"keystead.example/keystead/internal/device/rounds"
 	"keystead.example/keystead/internal/lists"
+	"keystead.example/keystead/internal/names"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/compaction/past"
@@ -171,6 +172,18 @@ func (v *Vault) ApproveDevice(nameOrID string) error {
 		err = c.Replica.Approve(id)
 		c.Replica.Strangers.Vouch(id) // It may be paired only now.
 		return err
+	})
+}
+
+// RenameDevice gives a paired device, which may be this one, another name. The other devices announce that, and until
+// the owner has acknowledged it there, they take neither name for it. To give a device the name that it has does as much here.
+func (v *Vault) RenameDevice(nameOrID, name string) error {
+	return v.driver.Do(func(c *core.Core) error {
+		id, err := naming.Find(c, nameOrID)
+		if err != nil {
+			return err
+		}
+		return c.Replica.Rename(id, names.Normal(name))
 	})
 }
 

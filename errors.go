@@ -51,6 +51,10 @@ var (
 	// has not been confirmed by every paired device. It names those. Sync with them, or remove one that is gone.
 	// A purge of a whole record waits only for another device's purge or discard in that record.
 	ErrUnconfirmed = records.ErrUnconfirmed
+	// ErrRetiring says that this device has asked to be retired, and is not removed yet. It refuses saves, and ends a Retire that has waited in vain.
+	ErrRetiring = replica.ErrRetiring
+	// ErrSolePurges refuses Retire while Unpurge could bring back here what it perhaps cannot elsewhere. ForgetPurged ends that.
+	ErrSolePurges = replica.ErrSolePurges
 	// ErrKeystore says that the link key is wrapped, and that Options.Keystore is missing or has failed.
 	// If its key is gone for good, Join or Recover in the same folder keeps all that the folder holds.
 	ErrKeystore = keys.ErrKeystore
@@ -99,7 +103,7 @@ var errorCodes = []struct {
 	{ErrReadOnly, "read-only"}, {syscall.ENOSPC, "no-space"}, {ErrNoLocks, "no-locks"}, {ErrClosed, "closed"},
 	{ErrNoVault, "no-vault"}, {ErrInUse, "in-use"}, {ErrChanged, "changed"},
 	{ErrPassphrase, "passphrase"}, {ErrLocked, "locked"}, {ErrNotPaired, "not-paired"}, {ErrJoining, "joining"}, {ErrNotRefilled, "not-refilled"}, {ErrMoved, "moved"},
-	{ErrUnconfirmed, "unconfirmed"},
+	{ErrUnconfirmed, "unconfirmed"}, {ErrRetiring, "retiring"}, {ErrSolePurges, "sole-purges"},
 	{ErrNameTaken, "name-taken"}, {ErrDeclined, "declined"}, {ErrExpired, "expired"}, {ErrNoAnswer, "no-answer"},
 	{ErrDropsRemoval, "drops-removal"}, {ErrListOrder, "list-order"}, {ErrPartial, "partial"}, {ErrSigner, "signer"},
 	{ErrIncomplete, "incomplete"}, {ErrDoubt, "in-doubt"}, {ErrNotFound, "not-found"}, {ErrExists, "exists"}, {ErrInvalid, "invalid"},

@@ -132,7 +132,7 @@ func (v *Vault) asFormer(f func(*core.Core, moving.Former) error) error {
 		}
 		return f(c, moving.Former{
 			State: s, Vault: c.Replica.Vault(), Self: c.Replica.ID(), Name: v.deviceName, Holds: c.Replica.Stock.HoldsChunk,
-			Removed: c.Replica.Timeline.Readers(), Past: c.Replica.Past.Changes, Erased: c.Replica.Past.Floors(),
+			Removed: v.withoutRetired(c.Replica.Timeline.Readers()), Past: c.Replica.Past.Changes, Erased: c.Replica.Past.Floors(),
 		})
 	})
 }

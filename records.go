@@ -297,7 +297,7 @@ func (v *Vault) FieldValues(field string) ([]FieldValue, error) {
 // knownTo names, for each of some values, the removed devices that could read it, and those that perhaps could.
 func (v *Vault) knownTo(values []records.FieldValue) (sure, unsure map[string][]string, err error) {
 	readers, err := driver.Query(v.driver, func(s *records.State) ([]exposure.Reader, error) {
-		return append(exposure.Noted(s), v.driver.Replica().Timeline.Readers()...), nil
+		return v.withoutRetired(append(exposure.Noted(s), v.driver.Replica().Timeline.Readers()...)), nil
 	})
 	if len(readers) == 0 {
 		return nil, nil, err

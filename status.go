@@ -105,6 +105,11 @@ type Device struct {
 	RemovedBy string `json:"removed_by"`
 	// Renewed says that these are the old keys of a device that has new ones, and that nobody else has removed it.
 	Renewed bool `json:"renewed,omitempty"`
+	// Retirement is empty unless it has asked to leave.
+	Retirement Retirement `json:"retirement,omitempty"`
+	// NamesInDoubt has every name that it has had, until the owner has acknowledged its renames here. Show them beside
+	// its ID: a thief may have swapped two names. No method takes one of them meanwhile.
+	NamesInDoubt []string `json:"names_in_doubt,omitempty"`
 	// Pending names the paired devices that have not yet confirmed this device's removal.
 	Pending []string `json:"pending"`
 	// LastHeard is the latest moment, by this device's clock, at or after which the
@@ -172,6 +177,8 @@ type UnconfirmedRemoval struct {
 	Suspends []DeviceName `json:"suspends"`
 	// NewKeys says that it only ends the earlier keys of a folder that was renewed or paired again.
 	NewKeys bool `json:"new_keys"`
+	// Retired says that the device in Removes had asked for it. If the owner did that himself, call ConfirmRetirement.
+	Retired bool `json:"retired,omitempty"`
 	// What says all that in a sentence, and Next is the command that confirms it.
 	What string `json:"what"`
 	Next string `json:"next"`
@@ -259,6 +266,7 @@ func (v *Vault) device(s status.DeviceStatus) Device {
 			d.Push = PushStale
 		}
 	}
+	d.Retirement, d.NamesInDoubt = v.retirementOf(s.Member), v.driver.Replica().Eraser.NamesInDoubt(s.Member)
 	if s.Removals != nil {
 		d.RemovedBy = v.deviceName(s.Removals[0].Author)
 		d.Renewed = naming.OnlyRenewed(v.driver.Replica().Roster(), s.Member)
@@ -301,7 +309,7 @@ func describeErasing(c *core.Core) (unconfirmed []UnconfirmedRemoval, wait *Eras
 	}
 	return lists.Map(removals, func(r wording.Removal) UnconfirmedRemoval {
 		return UnconfirmedRemoval{
-			ID: r.ID, Signer: DeviceName(r.Signer), SignerOut: r.SignerOut, NewKeys: r.NewKeys,
+			ID: r.ID, Signer: DeviceName(r.Signer), SignerOut: r.SignerOut, NewKeys: r.NewKeys, Retired: r.Retired,
 			Removes: deviceNames(r.Removes), Suspends: deviceNames(r.Suspends), What: r.What, Next: r.Next,
 		}
 	}), wait

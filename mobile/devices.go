@@ -122,3 +122,19 @@ func (v *Vault) Renew(name string, passphrase []byte, keepOld bool) error {
 func (v *Vault) RenewAnyway(name string, passphrase []byte) error {
 	return coded(v.vault.RenewAnyway(name, passphrase))
 }
+
+// RenameDevice gives a paired device another name.
+func (v *Vault) RenameDevice(nameOrID, name string) error {
+	return coded(v.vault.RenameDevice(nameOrID, name))
+}
+
+// Retire hands this device's part over, leaves the vault and erases the folder. It returns, as JSON, the device that has taken over.
+func (v *Vault) Retire(task *Task) (string, error) { return asJSON(v.vault.Retire(task.context())) }
+
+// CancelRetiring takes back the request of a Retire that has not been answered.
+func (v *Vault) CancelRetiring() error { return coded(v.vault.CancelRetiring()) }
+
+// ConfirmRetirement takes the owner's word that he retired a device himself.
+func (v *Vault) ConfirmRetirement(nameOrID string) error {
+	return coded(v.vault.ConfirmRetirement(nameOrID))
+}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/cli/console"
 	"keystead.example/keystead/internal/app/cli/exit"
 	"keystead.example/keystead/internal/app/cli/prose"
@@ -40,9 +41,13 @@ func (a *app) auditCmd() *cobra.Command {
 		for _, kind := range kinds {
 			totals = append(totals, fmt.Sprintf("%d %s", counts[kind], kind))
 		}
-		err = a.finish() // The totals come last, where a long list leaves them on the screen.
+		status, _ := ask(a, ops.Status) // It only adds a hint.
+		err = a.finish()                // The totals come last, where a long list leaves them on the screen.
 		console.Say("%s; change each at its site, to what `keystead generate PATH` saves", prose.Phrases(totals...))
 		if counts[kit.Exposed] > 0 {
+			for _, d := range slices.DeleteFunc(status.Devices, func(d keystead.Device) bool { return d.Retirement != keystead.RetirementUnconfirmed }) {
+				console.Say("%q asked to be retired, and counts as lost. If you asked, run `keystead devices confirm %s`.", d.Name, prose.ShortID(d.ID))
+			}
 			console.Say("A removed device also knew what this does not list: the archive, the trash, attachments, and fields such as `totp`.")
 		}
 		return err

@@ -29,6 +29,9 @@ func (a *app) confirmRemovalCmd() *cobra.Command {
 			return exit.Usagef("--yes needs the name of the removed device")
 		}
 		name := strings.Join(args, "")
+		if retired, err := a.confirmRetirements(name, yes); err != nil || retired && name != "" {
+			return err
+		}
 		met, err := a.confirmRemovals(name, yes)
 		if err != nil || met > 0 {
 			return err
@@ -40,7 +43,10 @@ func (a *app) confirmRemovalCmd() *cobra.Command {
 A removal is in force at once. But a thief can sign one too, so a device erases
 no old or purged value until you have confirmed on it each removal that neither
 it nor the paper key signed. The same goes for a device that has new keys.
-With no name, it asks about each.`
+With no name, it asks about each.
+
+For a device that asked to be retired, this also says that you asked, so that
+"keystead audit" no longer counts it as lost.`
 	yesFlag(cmd, &yes)
 	return cmd
 }
@@ -79,7 +85,11 @@ func (a *app) confirmRemovals(name string, yes bool) (met int, err error) {
 			}
 			continue
 		}
-		if _, err := call(a, ops.ConfirmRemoval, u.ID); err != nil {
+		op, id := ops.ConfirmRemoval, u.ID
+		if u.Retired {
+			op, id = ops.ConfirmRetirement, u.Removes[0].ID
+		}
+		if _, err := call(a, op, id); err != nil {
 			return met, fmt.Errorf("confirm: %w", err)
 		}
 		console.Say("confirmed on this device: %s", u.What)
@@ -103,6 +113,9 @@ func ambiguous(removals []keystead.UnconfirmedRemoval, name string) bool {
 // vouchFor fails unless the owner stands behind a removal. A script cannot do that for one which looks like a thief's.
 func (a *app) vouchFor(u keystead.UnconfirmedRemoval, name string, yes bool) error {
 	ifStolen := fmt.Sprintf("if it was not your doing, run `keystead devices remove %s --paper`", prose.ShortID(u.Signer.ID))
+	if u.Retired {
+		return a.vouchForRetiring(u.Removes[0], yes)
+	}
 	other := func(d keystead.DeviceName) bool { return !isNamed(name)(d) }
 	if yes && (u.SignerOut || slices.ContainsFunc(u.Removes, other)) {
 		return exit.WithHint(fmt.Errorf("%s --yes does not confirm that", u.What), "run the command without --yes; %s", ifStolen)

@@ -17,7 +17,7 @@ import (
 )
 
 func (a *app) devicesCmd() *cobra.Command {
-	cmd := a.command("devices", "List, remove or approve devices, and confirm removals", 0, 0, func([]string) error {
+	cmd := a.command("devices", "List, rename, retire, remove or approve devices, and confirm removals", 0, 0, func([]string) error {
 		status, err := ask(a, ops.Status)
 		if err != nil {
 			return err
@@ -26,7 +26,14 @@ func (a *app) devicesCmd() *cobra.Command {
 			return []string{d.Name, prose.ShortID(d.ID), prose.When(d.AddedBy != "", "added by "+d.AddedBy), describe.Device(d), d.Version}
 		})
 	})
-	cmd.AddCommand(a.removeDeviceCmd(), a.confirmRemovalCmd(),
+	cmd.AddCommand(a.removeDeviceCmd(), a.confirmRemovalCmd(), a.retireCmd(),
+		a.command("rename OLD NEW", "Give a device another name", 2, 2, func(args []string) error {
+			if _, err := call(a, ops.RenameDevice, ops.Renaming{From: args[0], To: args[1]}); err != nil {
+				return fmt.Errorf("rename %q: %w", args[0], err)
+			}
+			a.saved("renamed %q to %q", args[0], args[1])
+			return nil
+		}),
 		a.command("approve NAME", "Say that a device is yours which is suspended, or was paired through one that you removed", 1, 1, func(args []string) error {
 			if _, err := call(a, ops.ApproveDevice, args[0]); err != nil {
 				return fmt.Errorf("approve %q: %w", args[0], err)

@@ -53,10 +53,10 @@ func (a *app) statusCmd() *cobra.Command {
 	return cmd
 }
 
-// status has the conflicts counted first, if that needs no prompt.
+// status has the conflicts counted first, and a request to retire answered, if that needs no prompt.
 func (a *app) status() (keystead.Status, error) {
 	status, err := ask(a, ops.Status)
-	if err != nil || !status.Uncounted || os.Getenv(console.EnvPassphraseFile) == "" {
+	if err != nil || !status.Uncounted && !slices.ContainsFunc(status.Devices, asksToRetire) || os.Getenv(console.EnvPassphraseFile) == "" {
 		return status, err
 	}
 	_, _ = ask(a, ops.Conflicts) // If it fails, the status still says that they are uncounted.

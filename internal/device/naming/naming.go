@@ -15,6 +15,7 @@ import (
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/members/membership"
 	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 // ShortID is the fewest digits of a device's ID that name it.
@@ -47,11 +48,11 @@ func Find(c *core.Core, nameOrID string) (format.DeviceID, error) {
 	return FindAmong(c, nameOrID, func(m *membership.Member) bool { return m.Standing() != membership.Removed })
 }
 
-// FindRemovable is Find, but a name may also be that of a device whose removal is unconfirmed.
+// FindRemovable is Find, but a name may also be that of a device whose removal is unconfirmed, or that has retired.
 func FindRemovable(c *core.Core, nameOrID string) (format.DeviceID, error) {
 	id, err := Find(c, nameOrID)
 	if errors.Is(err, replica.ErrNotFound) {
-		return FindAmong(c, nameOrID, c.Replica.Eraser.AwaitsConfirming)
+		return FindAmong(c, nameOrID, c.Replica.MayRemoveAgain)
 	}
 	return id, err
 }
@@ -65,6 +66,9 @@ func FindAmong(c *core.Core, nameOrID string, byName func(*membership.Member) bo
 		return len(nameOrID) >= ShortID && strings.HasPrefix(m.ID.String(), nameOrID)
 	})
 	if len(found) == 0 {
+		if err := checkNotRenamed(c, nameOrID); err != nil {
+			return format.DeviceID{}, err
+		}
 		found = matching(func(m *membership.Member) bool {
 			return names.Same(m.Name, nameOrID) && byName(m)
 		})
@@ -77,6 +81,31 @@ func FindAmong(c *core.Core, nameOrID string, byName func(*membership.Member) bo
 	}
 	ids := lists.Map(found, func(m *membership.Member) string { return m.ID.String() })
 	return format.DeviceID{}, fmt.Errorf("%q names several devices; use an ID: %s", nameOrID, strings.Join(ids, ", "))
+}
+
+// checkNotRenamed refuses a name that a device has or had, until the owner has confirmed its renames.
+func checkNotRenamed(c *core.Core, name string) error {
+	for _, m := range c.Replica.Roster().Members {
+		if slices.ContainsFunc(c.Replica.Eraser.NamesInDoubt(m), func(had string) bool { return names.Same(had, name) }) {
+			return RenamedError(name)
+		}
+	}
+	return nil
+}
+
+// RenamedError asks for an ID in place of a name that a thief may have moved.
+func RenamedError(name string) error {
+	return fmt.Errorf("a device was renamed from or to %q, and you have not confirmed that here: use the ID, which `keystead devices` shows with the earlier names", name)
+}
+
+// RenameIn returns the act that a notice is about, or nil if that is no rename.
+func RenameIn(roster *membership.Roster, f findings.Finding) *format.Revision {
+	for _, a := range roster.Of(format.Rename) {
+		if f.Detail == findings.OfRename(a.Hash) {
+			return a
+		}
+	}
+	return nil
 }
 
 // FindAny is Find for devices of any standing. A name never stands for keys that have been replaced: to keep those

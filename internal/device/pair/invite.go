@@ -174,8 +174,9 @@ func (i *Invitation) answer(welcome []byte, refusal error) {
 func canAdmit(c *core.Core, name string) error {
 	for _, m := range c.Replica.Roster().Members {
 		if m.Paired() && !m.Paper && names.Same(m.Name, name) {
-			return fmt.Errorf("%w: join with another --name, or, if that device is gone or wiped, "+
-				"first run `keystead devices remove %.*s` on a paired one", removal.ErrNameTaken, naming.ShortID, m.ID.String())
+			// A refusal has 200 characters, so the free name is a short one.
+			return fmt.Errorf("%w: join with --name %s, or if that device is gone, first run `keystead devices remove %.*s` on a paired one",
+				removal.ErrNameTaken, c.Replica.Roster().FreeName(name, 40), naming.ShortID, m.ID.String())
 		}
 	}
 	return c.Replica.CanAdmit(name)

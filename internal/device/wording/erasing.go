@@ -29,6 +29,7 @@ type Removal struct {
 	Signer             naming.Device
 	Removes, Suspends  []naming.Device
 	SignerOut, NewKeys bool
+	Retired            bool
 	What, Next         string
 }
 
@@ -85,6 +86,8 @@ func describeRemoval(r agreement.Removal) Removal {
 		}
 	}
 	switch {
+	case r.Retired != nil && len(r.Out) == 1:
+		u.Retired, u.What = true, retired(r.Retired.Name, u.Signer.Name)
 	case u.NewKeys:
 		u.What = fmt.Sprintf("%s has new keys, and %q ended its old ones.", quoted(u.Removes), u.Signer.Name)
 	case len(u.Removes) == 0:
@@ -145,7 +148,7 @@ func Erasing(c *core.Core, unconfirmed []Removal) *Wait {
 			}
 		}
 		next := "`keystead devices confirm`; it says what to do if not"
-		if u := unconfirmed[0]; len(unconfirmed) == 1 {
+		if u := unconfirmed[0]; len(unconfirmed) == 1 && !u.Retired {
 			next = fmt.Sprintf("`%s`, and if not, `keystead devices remove %s --paper`", u.Next, u.Signer.ID[:naming.ShortID])
 		}
 		until, w.First = append(until, fmt.Sprintf("you have confirmed here what became of %s", quoted(out))), Unconfirmed

@@ -27,6 +27,8 @@ var (
 	// ErrNotEarlier says that a store is only a second name of the vault's own, which a pairing left when it was cut short.
 	ErrNotEarlier = errors.New("the store that was set aside is still the folder's vault")
 
+	// ErrErased says that the device has retired, and that its folder has just been erased.
+	ErrErased = fmt.Errorf("%w: it has retired, and is erased", kv.ErrNoVault)
 	// ErrInMemory refuses a write to remains that have been sealed.
 	ErrInMemory = fmt.Errorf("%w until its damaged store is rebuilt, which needs leave to write there and room for a second copy", ErrReadOnly)
 	// ErrTally is the damage that no entry's checksum shows.

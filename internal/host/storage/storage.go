@@ -44,6 +44,9 @@ type Folder interface {
 	Open() (Store, error)
 	// Stage starts an empty store, which is not the vault until Install.
 	Stage() (Store, error)
+	// Erase deletes the vault, whose store must be closed, and all that is kept beside it. A crash leaves it whole or gone,
+	// and in the second case the next Lock deletes the rest.
+	Erase() error
 	Unlock() error
 
 	// SkipFlushes and MeasureBy are for the lab's hooks.

@@ -67,7 +67,7 @@ func Lock(dir string, create bool) (*Folder, error) {
 		if err := wholefile.MakeDir(dir); err != nil {
 			return nil, err
 		}
-	} else if !f.HasVault() {
+	} else if !f.HasVault() && !f.wasCutShort() {
 		return nil, kv.ErrNoVault
 	}
 	if err := CheckWritable(dir); err != nil && create {
@@ -84,6 +84,14 @@ func Lock(dir string, create bool) (*Folder, error) {
 		return nil, storage.ErrInUse
 	}
 	if f.locked, err = f.lock.Stat(); err != nil {
+		return nil, errors.Join(err, f.Unlock())
+	}
+	if f.wasCutShort() {
+		if err = f.finishErasing(); err == nil && !create {
+			err = storage.ErrErased
+		}
+	}
+	if err != nil {
 		return nil, errors.Join(err, f.Unlock())
 	}
 	return f, nil

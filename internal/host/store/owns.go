@@ -3,10 +3,7 @@ package store
 import (
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
-
-	"keystead.example/keystead/internal/host/storage"
 )
 
 // Owns reports whether a path is that of a file which the store keeps in some device's folder.
@@ -16,5 +13,5 @@ func Owns(path string) bool {
 		return false
 	}
 	name = strings.ToLower(name) // as some file systems take it
-	return name == lockName || slices.ContainsFunc([]string{fileName, tailName, storage.AtticPrefix, storage.KeptPrefix}, func(own string) bool { return strings.HasPrefix(name, own) })
+	return name == lockName || isStoreFile(name)
 }

@@ -91,6 +91,16 @@ func (f *folder) IsNext() bool             { return f.isInsideVault(storage.Next
 // SettleMove has nothing to finish, since a move is one transaction.
 func (f *folder) SettleMove() error { return f.inner(storage.NextDir).remove(anyName) }
 
+// Erase takes one transaction.
+func (f *folder) Erase() error {
+	return f.editAll(Change{}, func(all []catalog) error {
+		for _, names := range all {
+			clear(names)
+		}
+		return nil
+	}, f.dir, f.inner(storage.NextDir).dir, f.inner(storage.OldDir).dir)
+}
+
 func anyName(string) bool { return true }
 
 func (f *folder) OldDir() string {

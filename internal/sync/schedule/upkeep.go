@@ -36,6 +36,9 @@ func (s *Scheduler) doUpkeep() {
 			s.upkeepAt = s.clock.Now + time.Hour
 		}
 	}
+	for _, id := range s.replica.AnswerRetirements() {
+		s.Dismiss(id)
+	}
 	// Each upkeep starts the hour above afresh, whereas the sponsor's counts from its last word.
 	if left := s.replica.Newcomers.SponsorWaitLeft(); left > 0 {
 		s.clock.Sooner(&s.upkeepAt, left+time.Second)

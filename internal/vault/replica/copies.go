@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/peering/mail"
 	"keystead.example/keystead/internal/vault/recovery/rollback"
@@ -74,6 +75,11 @@ func (r *Replica) TakeOwn(m *Mail) {
 func (r *Replica) Acknowledge(id string) error {
 	if f := r.findings.Get(id); f != nil && f.Kind == findings.Restored && f.Devices[0] == r.local.ID {
 		r.rollback.Disown()
+	}
+	for _, a := range r.trust.Roster().Of(format.Rename) {
+		if f := r.findings.Get(id); f != nil && f.Detail == findings.OfRename(a.Hash) {
+			r.eraser.ConfirmRenames(a.Hash)
+		}
 	}
 	r.tx.MarkIf(r.findings.Any(findings.IsPastCut), txn.Upkeep)
 	return r.findings.Acknowledge(id)

@@ -16,18 +16,20 @@ import (
 
 // CanAdmit says why a device with this name could not be admitted now.
 func (r *Replica) CanAdmit(name string) error {
-	if err := r.writable(); err != nil {
+	if err := r.changeable(); err != nil {
 		return err
 	}
 	if len(r.peers.All())+1 >= format.MaxPaired {
 		return fmt.Errorf("a vault has at most %d paired devices", format.MaxPaired)
 	}
-	return checkNameIsFree(r.trust.Roster().Members, name)
+	return r.checkNameIsFree(name, nil)
 }
 
-func checkNameIsFree(members []*membership.Member, name string) error {
-	if slices.ContainsFunc(members, func(m *membership.Member) bool { return m.Paired() && names.Same(m.Name, name) }) {
-		return fmt.Errorf("%q: %w", name, removal.ErrNameTaken)
+// checkNameIsFree lets a device keep its own name. keeper may be nil.
+func (r *Replica) checkNameIsFree(name string, keeper *membership.Member) error {
+	roster := r.trust.Roster()
+	if slices.ContainsFunc(roster.Members, func(m *membership.Member) bool { return m != keeper && m.Paired() && names.Same(m.Name, name) }) {
+		return fmt.Errorf("%q: %w; %q is free", name, removal.ErrNameTaken, roster.FreeName(name, format.MaxName))
 	}
 	return nil
 }
@@ -68,6 +70,7 @@ func (r *Replica) signAdmission(w writer, op *format.Op) error {
 		return err
 	}
 	r.rollback.KeepDoubt()
+	op.Retired = r.eraser.Retired()
 	op.After = trust.HashesOf(r.trust.RollsInForce())
 	_, err := r.write(w, format.Header{Kind: format.Admit, Op: op}, nil)
 	return err
@@ -76,7 +79,7 @@ func (r *Replica) signAdmission(w writer, op *format.Op) error {
 // Approve lifts a device's suspension, and applies what it wrote under the keys that it has since renewed.
 // Of one that is Unapproved it stores the admission, which is enough only in a vault that has no roll.
 func (r *Replica) Approve(id format.DeviceID) error {
-	if err := r.writable(); err != nil {
+	if err := r.changeable(); err != nil {
 		return err
 	}
 	if r.takeIn(id) && r.trust.Roster().Get(id).Paired() {
@@ -94,7 +97,7 @@ func (r *Replica) Approve(id format.DeviceID) error {
 }
 
 // Remove removes another device for good, and moves the vault to new keys and addresses. It may be one whose
-// removal is unconfirmed here.
+// removal is unconfirmed here, or that has retired.
 func (r *Replica) Remove(id format.DeviceID) error {
 	if err := r.writable(); err != nil {
 		return err
@@ -116,10 +119,15 @@ func (r *Replica) Removable(m *membership.Member) error {
 		return fmt.Errorf("device: %w", records.ErrNotFound)
 	case m.ID == r.local.ID:
 		return removal.ErrRemovesItself
-	case m.Standing() == membership.Removed && !r.eraser.AwaitsConfirming(m):
+	case m.Standing() == membership.Removed && !r.MayRemoveAgain(m):
 		return errors.New("that device has been removed already")
 	}
 	return nil
+}
+
+// MayRemoveAgain reports whether the owner can still say of a removed device that it is lost.
+func (r *Replica) MayRemoveAgain(m *membership.Member) bool {
+	return r.eraser.AwaitsConfirming(m) || r.trust.Roster().Retirement(m) != nil
 }
 
 // signRemoval completes a removal with its mark, the proof of its cuts, and a new address, which supersedes all that are stored.

@@ -23,7 +23,7 @@ func (r *Replica) SetServers(data []byte) error { return r.setServers(data, fals
 func (r *Replica) ReplaceServers(data []byte) error { return r.setServers(data, true) }
 
 func (r *Replica) setServers(data []byte, overrule bool) error {
-	if err := r.writable(); err != nil {
+	if err := r.changeable(); err != nil {
 		return err
 	}
 	list, err := serverlist.Parse(data)

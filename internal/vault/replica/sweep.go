@@ -32,7 +32,7 @@ func (r *Replica) Revocable(o records.Origin) bool { return o.Author != r.local.
 
 // sweep erases the copies that were made of a value while it was being purged.
 func (r *Replica) sweep() error {
-	if !r.current.Merged() {
+	if !r.current.Merged() || r.Retiring() { // Its heir sweeps too.
 		return nil
 	}
 	draft, err := edit.Sweep(r.current.State(), r.local.Wall, r.cfg.Rand, r.Agreed)

@@ -82,8 +82,24 @@ func (r *Replica) writable() error {
 	return r.tx.Err()
 }
 
+// changeable is writable for the owner's edits and pairings, which could cross the removal of a device that retires.
+func (r *Replica) changeable() error {
+	if err := r.writable(); err != nil || !r.Retiring() {
+		return err
+	}
+	return ErrRetiring
+}
+
 // Save stores a draft as revisions of this device, and returns the hash of the last.
 func (r *Replica) Save(draft records.Draft) (format.Hash, error) {
+	if len(draft.Bodies) > 0 && r.Retiring() {
+		return format.Hash{}, r.changeable()
+	}
+	return r.save(draft)
+}
+
+// save is also for upkeep, which must not fail.
+func (r *Replica) save(draft records.Draft) (format.Hash, error) {
 	for _, b := range draft.Bodies {
 		if slices.ContainsFunc(b.Chunks, func(h format.Hash) bool { return !r.chunks.Knows(h) }) {
 			return format.Hash{}, errors.New("the attachment's contents are no longer on this device")

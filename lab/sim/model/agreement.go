@@ -20,10 +20,10 @@ type owner struct {
 	OldErasing, EverOldErasing bool
 }
 
-// CheckQuestion requires that a device asks about no removal that it or the paper key has signed. The owner here
+// CheckQuestion requires that a device asks about no removal that it or the paper key has signed, but for its answer to a request. The owner here
 // would say yes, and a needless wait would go unnoticed.
 func (mo *Model) CheckQuestion(d *Device, r *Revision) {
-	if r.Author == d.ID || r.Author == mo.Paper.Identity.ID() {
+	if r.Author == d.ID && r.Op.Request == nil || r.Author == mo.Paper.Identity.ID() {
 		env.Fail("erasure", "%s asks about %s, which needs no confirming there", d.Name, mo.Label(r))
 	}
 }
@@ -43,7 +43,7 @@ func (mo *Model) NoteVouching(d *Device, before *Holdings, signed []*Revision) {
 // unconfirmed returns the removals among some acts that nobody has vouched for on a disk.
 func (mo *Model) unconfirmed(disk *Disk, acts Set) (removals Set) {
 	for _, r := range mo.Removals {
-		ours := slices.Contains(disk.Selves, r.Author) || r.Author == mo.Paper.Identity.ID()
+		ours := slices.Contains(disk.Selves, r.Author) && r.Op.Request == nil || r.Author == mo.Paper.Identity.ID()
 		if acts.Has(r) && !ours && !disk.Confirmed.Has(r) {
 			removals = removals.With(r)
 		}

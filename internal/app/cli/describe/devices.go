@@ -49,7 +49,7 @@ func UnsentRemovals(s keystead.Status) error {
 	}
 	var names []string
 	for _, d := range s.Devices {
-		if d.State == keystead.Removed && !d.Renewed && len(d.Pending) >= max(peers, 1) {
+		if d.State == keystead.Removed && !d.Renewed && d.Retirement == "" && len(d.Pending) >= max(peers, 1) {
 			names = append(names, d.Name)
 		}
 	}
@@ -85,10 +85,19 @@ func MembershipRow(f keystead.Finding) []string {
 // Device says how a device stands with this one. It claims agreement
 // only as of the moment that the device provably spoke.
 func Device(d keystead.Device) string {
+	return prose.Phrases(prose.When(d.NamesInDoubt != nil, "renamed, and has been called "+QuotedNames(d.NamesInDoubt)),
+		prose.When(d.Retirement == keystead.RetirementAsked, "asks to be retired"), standing(d))
+}
+
+func standing(d keystead.Device) string {
 	self := prose.When(d.Self, "this device")
+	retired := map[keystead.Retirement]string{
+		keystead.RetirementConfirmed:   "retired",
+		keystead.RetirementUnconfirmed: "removed at its own request, and counts as lost until `keystead devices confirm`",
+	}[d.Retirement]
 	switch {
 	case d.State == keystead.Removed:
-		return prose.Phrases(self, cmp.Or(prose.When(d.Renewed, "old keys, now replaced"), "removed by "+d.RemovedBy),
+		return prose.Phrases(self, cmp.Or(retired, prose.When(d.Renewed, "old keys, now replaced"), "removed by "+d.RemovedBy),
 			prose.When(len(d.Pending) > 0, "pending: not yet known to "+strings.Join(d.Pending, ", ")))
 	case d.State == keystead.Suspended:
 		return prose.Phrases(self, "suspended until another device runs `keystead devices approve`")

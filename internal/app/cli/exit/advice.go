@@ -20,6 +20,8 @@ var advice = []Failure{
 	{keystead.ErrDoubt, NotCurrent, "`keystead status` says how to end that doubt"},
 	{keystead.ErrPartial, NotCurrent, "`keystead status` says how to end that doubt; then run this again"},
 	{keystead.ErrUnconfirmed, NotCurrent, "run `keystead sync` here, on each device named, and here again, or `keystead devices remove NAME` if one is gone; if the wait goes on, `keystead status` there says why, such as an old release or a copied folder"},
+	{keystead.ErrRetiring, NotCurrent, "run `keystead sync` and `keystead devices confirm NAME` on another device, and `keystead devices retire` here again; to stay, `keystead devices retire --cancel`"},
+	{keystead.ErrSolePurges, Error, "bring back what you still want with `keystead undo --paper`, give up the rest with `keystead purge --now`, and run this again"},
 	{keystead.ErrIncomplete, NotCurrent, "run `keystead sync` while a device that has it is online"},
 	{keystead.ErrNotFound, NotFound, ""},
 	{keystead.ErrListOrder, Error, "if you trust this list, or did not choose the present one, pass --yes"},

@@ -102,3 +102,6 @@ func rewriteSettings(dir string, change func(saved map[string]string)) error {
 		return enc.Encode(settingsFile{settingsVersion, saved})
 	})
 }
+
+// Remove deletes a folder's settings, if it has any.
+func Remove(dir string) error { return os.RemoveAll(filepath.Join(dir, settingsName)) }

@@ -45,6 +45,7 @@ func Run(t *testing.T, open func(*testing.T) *Medium) {
 		"a wrong byte in a chunk is mended":          chunkIsMended,
 		"an amended store loses the old value":       amendingTakesTheOldValue,
 		"what is set aside expires":                  setAsideExpires,
+		"an erasure is whole or not begun":           erasureIsWholeOrNotBegun,
 		"attachments leave room":                     attachmentsLeaveRoom,
 		"marks come back, each under its own name":   marksComeBack,
 		"the vault that was left can only be read":   leftVaultIsReadOnly,

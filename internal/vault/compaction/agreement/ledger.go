@@ -9,7 +9,7 @@ import (
 	"keystead.example/keystead/internal/vault/members/membership"
 )
 
-// Ledger is the removals that have been confirmed on one device: by its owner, or by its welcome. Those that its
+// Ledger is the removals, requests to retire and renames that have been confirmed on one device: by its owner, or by its welcome. Those that its
 // folder or the paper key signed need no entry. The zero value is an empty ledger.
 type Ledger struct {
 	confirmed map[format.Hash]bool
@@ -30,6 +30,9 @@ func (l *Ledger) Confirm(removals ...format.Hash) {
 	}
 	l.roster = nil
 }
+
+// Has reports whether there is an entry.
+func (l *Ledger) Has(act format.Hash) bool { return l.confirmed[act] }
 
 // Entries returns what is to be stored. Confirm takes it back.
 func (l *Ledger) Entries() []format.Hash {
@@ -55,6 +58,8 @@ type Removal struct {
 	NewKeys bool
 	// SignerOut says that the signer is out itself, and not just under new keys.
 	SignerOut bool
+	// Retired is the device that it removes at its own request, if nothing else has removed that.
+	Retired *membership.Member
 }
 
 // Unconfirmed returns the removals that hold up erasing, in order of arrival. There are none if the confirmed
@@ -108,7 +113,9 @@ func (f Facts) voucher() func(*format.Revision) bool {
 	return func(a *format.Revision) bool {
 		// A recovery takes the vault back as the copy has it. What earlier keys have signed since they ended is a copy's doing.
 		recovered := first.Author == f.Roster.Paper.ID && f.Arrival(a) < f.Arrival(first)
-		return a.Author == f.Roster.Paper.ID || a.Author == f.Self || recovered || f.Arrival(a) < ended[a.Author]
+		// A device answers a request to retire without asking the owner.
+		own := a.Op.Request == nil && (a.Author == f.Self || f.Arrival(a) < ended[a.Author])
+		return a.Author == f.Roster.Paper.ID || recovered || own
 	}
 }
 
@@ -132,9 +139,13 @@ func describe(roster *membership.Roster, a *format.Revision, out []*membership.M
 		return renewed || m.PairedAgain != nil
 	}
 	carriesOn := func(m *membership.Member) bool { return m.Paired() && roster.Folder(m)[signer.ID] }
+	var retired *membership.Member
+	if request := roster.Answered(a); request != nil && roster.Retirement(roster.Get(request.Author)) != nil {
+		retired = roster.Get(request.Author)
+	}
 	return Removal{
-		Act: a, Signer: signer, Out: out,
-		NewKeys:   !slices.ContainsFunc(out, func(m *membership.Member) bool { return !onlyKeys(m) }),
+		Act: a, Signer: signer, Out: out, Retired: retired,
+		NewKeys:   retired == nil && !slices.ContainsFunc(out, func(m *membership.Member) bool { return !onlyKeys(m) }),
 		SignerOut: !signer.Paired() && (!roster.Counts(a) || !slices.ContainsFunc(roster.Members, carriesOn)),
 	}
 }
@@ -142,11 +153,16 @@ func describe(roster *membership.Roster, a *format.Revision, out []*membership.M
 // Welcomed returns the removals with which a ledger starts in a store that has none: those that came in its welcome.
 // That an earlier release has erased past a removal vouches for nothing, since it did so for a thief's too.
 func Welcomed(f Facts) (removals []format.Hash) {
-	first, _ := f.folder()
 	for _, a := range f.Roster.Of(format.Remove) {
-		if f.Arrival(a) < f.Arrival(first) {
+		if f.CameInWelcome(a) {
 			removals = append(removals, a.Hash)
 		}
 	}
 	return removals
+}
+
+// CameInWelcome reports whether an act was stored before the admission with which this folder began.
+func (f Facts) CameInWelcome(a *format.Revision) bool {
+	first, _ := f.folder()
+	return f.Arrival(a) < f.Arrival(first)
 }

@@ -204,6 +204,7 @@ func (d *draft) seen(as *Roster) []format.Hash {
 	takeAll(changes, func(a *format.Revision) bool { return slices.Contains(d.was, a.Author) })
 	limit := len(seen) + spareSeen
 	takeAll(changes, func(*format.Revision) bool { return len(seen) < limit })
+	takeAll(r.byKind[format.Rename], func(a *format.Revision) bool { return len(seen) < limit && as.Counts(a) })
 	slices.SortFunc(seen, format.Hash.Compare)
 	return seen
 }

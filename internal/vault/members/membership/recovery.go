@@ -170,5 +170,5 @@ func (r *Roster) Replaces(removal *format.Revision, c format.Cut) bool {
 	if removal.Author == r.Paper.ID {
 		return removal.Op.Takeover == nil && !removal.Op.Overrules && !removal.Op.Ousts && removal.Op.Repeats == nil
 	}
-	return removal.Seq == 1 && r.Predecessor(r.byID[removal.Author].Admission) == r.byID[c.Device]
+	return removal.Seq == 1 && removal.Op.Request == nil && r.Predecessor(r.byID[removal.Author].Admission) == r.byID[c.Device]
 }

@@ -21,7 +21,9 @@ const (
 // Member is a device that some stored act has admitted.
 type Member struct {
 	*format.Identity
-	ID    format.DeviceID
+	ID format.DeviceID
+	// Name is the identity's, unless a rename counts.
+	Name  string
 	Paper bool
 	// Admission introduced its keys, and Voucher is the admission or approval that
 	// makes it admitted, or nil.
@@ -132,6 +134,7 @@ func (r *Roster) build(vouched []*format.Identity) {
 		r.followRemovals(founders)
 	}
 	r.setBounds(founders)
+	r.followRenames()
 }
 
 // followRemovals gives each device its standing in a vault that has no roll.
@@ -189,7 +192,7 @@ func (r *Roster) add(identity *format.Identity, admission *format.Revision) *Mem
 	if known := r.byID[id]; known != nil {
 		return known
 	}
-	m := &Member{Identity: identity, ID: id, Admission: admission}
+	m := &Member{Identity: identity, ID: id, Name: identity.Name, Admission: admission}
 	r.byID[id], r.Members = m, append(r.Members, m)
 	return m
 }

@@ -45,7 +45,7 @@ func (dr *Drafter) planRoll(named []format.DeviceID, signer, ousted *membership.
 	for _, m := range plan.Stay {
 		twin := func(o *membership.Member) bool { return o != m && !m.Paired() && names.Same(o.Name, m.Name) }
 		if names.Same(m.Name, name) && (!m.Paired() || ousted == nil) || slices.ContainsFunc(plan.Stay, twin) {
-			return plan, fmt.Errorf("%q: %w", m.Name, ErrNameTaken)
+			return plan, fmt.Errorf("%q: %w; %q is free", m.Name, ErrNameTaken, dr.trust.Roster().FreeName(m.Name, format.MaxName))
 		}
 	}
 	return plan, nil

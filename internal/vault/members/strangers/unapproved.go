@@ -133,7 +133,7 @@ func (sl *List) Unapproved() (members []*membership.Member) {
 	}
 	for _, c := range sl.Candidates() {
 		if !slices.ContainsFunc(members, func(m *membership.Member) bool { return m.ID == c.ID }) {
-			members = append(members, &membership.Member{Identity: c.Identity, ID: c.ID, Admission: c.Admission})
+			members = append(members, &membership.Member{Identity: c.Identity, ID: c.ID, Name: c.Identity.Name, Admission: c.Admission})
 		}
 	}
 	return members

@@ -32,7 +32,7 @@ var (
 func (ac *Acts) CheckLimits(rev *format.Revision) error {
 	switch {
 	case !rev.Kind.IsAct() || ac.stored[rev.Hash] != nil:
-	case rev.Kind == format.Admit || rev.Kind == format.Approve:
+	case rev.Kind == format.Admit || rev.Kind == format.Approve || rev.Kind == format.Rename:
 		if len(rev.Raw.Header)-len(format.Encode(rev.Parents)) > smallAct {
 			return errPadded
 		}

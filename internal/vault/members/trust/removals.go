@@ -54,7 +54,7 @@ func (ac *Acts) JudgedActs(id format.DeviceID) []*format.Revision {
 		}
 	}
 	rest := ac.ActsBy(id, func(a *Act) bool {
-		return (a.Kind.IsMembership() || a.Kind == format.Servers) && !slices.Contains(needed, a.Revision)
+		return a.Kind.IsJudged() && !slices.Contains(needed, a.Revision)
 	})
 	slices.Reverse(rest)
 	slices.SortStableFunc(rest, func(a, b *format.Revision) int { return rank[b] - rank[a] })

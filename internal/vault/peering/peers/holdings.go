@@ -77,13 +77,13 @@ func (pl *List) AwaitsTipOf(author format.DeviceID) bool {
 // Vouches reports whether all of a peer's statement counts for synced or for erasing: its store is sound, and the only one.
 func (pl *List) Vouches(p *Peer) bool { return pl.isSound(p) && len(p.Copies) == 0 }
 
-// isSound reports whether a peer's statement says that of its store.
+// isSound reports whether a peer's statement says that of its store, and it has not asked to retire.
 // A newcomer also shows that it has joined: by reaching its admission, or by a row about itself.
 func (pl *List) isSound(p *Peer) bool {
 	admission := p.Admission.Ref()
 	joining := p.Admission.Version == format.Version &&
 		history.TopOf(p.Frontier, admission.Author) < admission.Seq && p.Stated.Row(p.ID) == nil
-	return !p.Stated.Restored && !p.Stated.Outdated() && !joining && !pl.mayBeGone(p)
+	return !p.Stated.Restored && !p.Stated.Outdated() && !joining && !pl.mayBeGone(p) && pl.trust.Roster().Request(p.Member) == nil
 }
 
 // mayBeGone reports whether a peer's folder has been paired again since its latest statement. The disk that it spoke

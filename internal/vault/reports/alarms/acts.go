@@ -60,6 +60,8 @@ func (al *Raiser) AnnounceAct(rev *format.Revision) {
 		al.findings.Report(findings.Finding{Kind: findings.Membership, Devices: []format.DeviceID{rev.Author}, Detail: findings.MadeUp})
 	case rev.Kind == format.HandOver && len(rev.Op.Brought) > 0:
 		al.findings.Report(findings.Finding{Kind: findings.Membership, Devices: []format.DeviceID{rev.Author}, Detail: rev.Kind.String()})
+	case rev.Kind == format.Rename && al.trust.Roster().Get(*rev.Op.Target) != nil:
+		al.findings.Report(findings.Finding{Kind: findings.Membership, Devices: []format.DeviceID{rev.Author, *rev.Op.Target}, Detail: findings.OfRename(rev.Hash)})
 	case rev.Kind == format.Approve:
 		al.trust.AnnounceChange(rev, *rev.Op.Target)
 	case rev.Kind == format.Keep && rev.Author != al.local.ID && !rev.Op.Late:

@@ -11,7 +11,8 @@ import (
 // WhileSigning runs the storing of a revision that this device has just signed. A change of members or servers that the
 // owner makes here asks him nothing. One that comes from elsewhere does, even under this device's keys.
 func (l *List) WhileSigning(rev *format.Revision, store func()) {
-	if !rev.Kind.IsMembership() && rev.Kind != format.Servers && rev.Kind != format.Serve {
+	// He has no part in the removal that answers a request to retire.
+	if !rev.Kind.IsJudged() && rev.Kind != format.Serve || rev.Op.Request != nil {
 		store()
 		return
 	}
@@ -38,6 +39,21 @@ func (l *List) AnswerRemoval(removal *format.Revision) {
 	l.answer(func(f *Finding) bool {
 		return f.Detail == format.Remove.String() && f.Devices[0] == removal.Author &&
 			slices.ContainsFunc(removal.Op.Cuts, func(c format.Cut) bool { return c.Device == f.Devices[1] })
+	})
+}
+
+// AnswerRemovalsOf answers the notices that a device was removed, whoever signed.
+func (l *List) AnswerRemovalsOf(removed format.DeviceID) {
+	l.answer(func(f *Finding) bool { return f.Detail == format.Remove.String() && f.Devices[1] == removed })
+}
+
+// OfRename returns the Detail of a rename's notice. Each has its own, so that an answer covers only what the owner has seen.
+func OfRename(act format.Hash) string { return format.Rename.String() + " " + act.String() }
+
+// AnswerRenames answers the notices of some renames.
+func (l *List) AnswerRenames(acts []format.Hash) {
+	l.answer(func(f *Finding) bool {
+		return slices.ContainsFunc(acts, func(act format.Hash) bool { return f.Detail == OfRename(act) })
 	})
 }
 

@@ -1,0 +1,61 @@
+package driver
+
+import (
+	"errors"
+
+	"keystead.example/keystead/internal/device/errs"
+	"keystead.example/keystead/internal/host/storage"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/members/membership"
+	"keystead.example/keystead/internal/vault/replica"
+)
+
+// errKeepsOthers refuses to retire a folder with stores or files that have been set aside, of which no other device has a copy.
+var errKeepsOthers = errs.Also(errors.New("this folder keeps an earlier or damaged vault, which may have values that no other device has"), replica.ErrSolePurges)
+
+// AskToRetire signs this device's request to be removed.
+func (d *Driver) AskToRetire() error {
+	return d.Do(func(c *core.Core) error {
+		if err := d.checkNothingAside(); err != nil {
+			return err
+		}
+		return c.Replica.AskToRetire()
+	})
+}
+
+// checkNothingAside needs the lock.
+func (d *Driver) checkNothingAside() error {
+	kept := false
+	d.folder.Expire(func(stamps []string) []string { kept = len(stamps) > 0; return nil })
+	if kept || d.folder.OldDir() != "" {
+		return errKeepsOthers
+	}
+	return nil
+}
+
+// EraseRetired closes the device and erases its folder, if it holds the proof that another has taken over. It returns that one.
+// The lock is held from the proof to the end, so nothing arrives in between.
+func (d *Driver) EraseRetired() (heir *membership.Member, err error) {
+	erased := false
+	err = d.View(func(c *core.Core) error {
+		if heir, err = c.Replica.Heir(); err != nil {
+			return err
+		}
+		if err := errors.Join(d.CurrentFault(), d.checkNothingAside(), d.store.Check()); err != nil {
+			return err
+		}
+		erased, d.closedBy = true, storage.ErrErased
+		err := d.store.Close()
+		if d.store = nil; err == nil {
+			err = d.folder.Erase()
+		}
+		if err != nil {
+			d.closedBy = err
+		}
+		return errors.Join(err, d.closeFiles())
+	})
+	if erased {
+		d.Abort()
+	}
+	return heir, err
+}

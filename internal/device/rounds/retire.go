@@ -1,0 +1,54 @@
+package rounds
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"keystead.example/keystead/internal/device/driver"
+	"keystead.example/keystead/internal/device/errs"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/members/membership"
+	"keystead.example/keystead/internal/vault/replica"
+)
+
+// retireAgain is how long a leaver waits before it asks again. A removal is told only once, and may have been missed.
+const retireAgain = 2 * time.Second
+
+// Retire takes a device through whichever steps of retiring are left, and returns its heir.
+func Retire(ctx context.Context, d *driver.Driver) (*membership.Member, error) {
+	if heir, err := d.EraseRetired(); err == nil || errors.Is(err, errs.ErrClosed) {
+		return heir, err
+	}
+	defer d.Release(ctx)
+	if err := d.Acquire(); err != nil {
+		return nil, err
+	}
+	isOut := func(c *core.Core) bool { return !c.Replica.Self().Paired() }
+	// The round's verdict is not asked for. What it has brought may be a doubt, and the request judges by that.
+	for {
+		_ = Sync(ctx, d, false)
+		asked := d.AskToRetire()
+		if errors.Is(asked, replica.ErrNotPaired) {
+			return d.EraseRetired()
+		} else if asked != nil && !errors.Is(asked, replica.ErrNotHandedOver) {
+			return nil, asked
+		}
+		pause, cancel := context.WithTimeout(ctx, retireAgain)
+		err := d.Await(pause, func(c *core.Core) bool {
+			return isOut(c) || asked != nil && c.Replica.Acks.WithoutBrowsers().LocalOnly() == 0
+		})
+		if cancel(); err == nil && asked == nil {
+			return d.EraseRetired()
+		}
+		switch {
+		case ctx.Err() == nil && !errors.Is(err, errs.ErrClosed):
+		case !errors.Is(err, context.DeadlineExceeded) && err != nil:
+			return nil, err
+		case asked != nil:
+			return nil, errs.Also(asked, errs.ErrLocalOnly)
+		default:
+			return nil, errs.Also(replica.ErrUnanswered, replica.ErrRetiring)
+		}
+	}
+}
