@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"keystead.example/keystead/internal/lists"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/local"
@@ -219,7 +218,10 @@ func (r *Replica) isHandedOver(request *format.Revision) bool {
 	if len(r.carried.Entries()) > 0 || !graph.Holds(request.Ref()) {
 		return false
 	}
-	allowed := lists.Map(self.Bounds, func(b *membership.Bound) history.Set { return graph.Under(r.trust.AllowedBy(b)) })
+	var allowed []history.Set
+	for _, b := range self.Bounds {
+		allowed = append(allowed, graph.Under(r.trust.AllowedBy(b)))
+	}
 	named, acks := graph.Under(request.Op.Leaving.Tips), r.acks.WithoutBrowsers()
 	return !slices.ContainsFunc(graph.Log(), func(n *history.Node) bool {
 		own, change := n.Author == self.ID, n.Kind.HasValues() || n.Kind.IsJudged()
