@@ -58,6 +58,10 @@ type Deposit struct {
 	// Until is when the first of those edits, or of the earlier ones that they build on, expires in a mailbox.
 	// A device that comes later gets them once one that has them has synced again. It is zero if no mailbox has them.
 	Until time.Time `json:"until,omitzero"`
+	// WithoutAttachments says that no mailbox has all the attachments of those edits. Otherwise Until holds for them too.
+	WithoutAttachments bool `json:"without_attachments,omitempty"`
+	// OverQuota says that the edits, or their attachments, are too large for a mailbox. They pass as the devices sync in turn.
+	OverQuota bool `json:"over_quota,omitempty"`
 }
 
 // LastSync reports on the latest round of Sync, ReceivePush or Doctor since the vault was opened. Before the first it is empty.
@@ -70,7 +74,7 @@ func (v *Vault) LastSync() SyncReport {
 			report.Unheard = append(report.Unheard, peer.Name)
 		}
 		if last.Left != nil {
-			report.Left = &Deposit{Mailboxes: last.Left.Got, Needed: last.Left.Needed}
+			report.Left = &Deposit{Mailboxes: last.Left.Got, Needed: last.Left.Needed, WithoutAttachments: last.FilesWait, OverQuota: last.OverQuota}
 			if last.LeftUntil != 0 {
 				report.Left.Until = time.UnixMilli(last.LeftUntil).UTC()
 			}

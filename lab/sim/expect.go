@@ -105,6 +105,10 @@ var facts = map[string]func(*device, *line) string{
 		left := d.inquiry.Verdict().Left
 		return yes(left != nil && left.Enough())
 	},
+	"left-files": func(d *device, _ *line) string {
+		v := d.inquiry.Verdict()
+		return yes(v.Left != nil && v.Left.Enough() && !v.FilesWait)
+	},
 	"left-days": func(d *device, _ *line) string {
 		return fmt.Sprint((d.inquiry.Verdict().LeftUntil - d.Core.Replica.Now()) / (24 * time.Hour).Milliseconds())
 	},

@@ -90,10 +90,7 @@ func (a *app) reportSync(verdict error) error {
 		console.Warn("no word from %s: edits made there may be missing here", describe.QuotedNames(report.Unheard))
 	}
 	left := report.Left
-	if left != nil && left.Mailboxes < left.Needed {
-		console.Warn("this device's edits reached too few mailboxes (%d of the %d needed), so another device may sync without them; sync here again",
-			left.Mailboxes, left.Needed)
-	}
+	warnIfNotLeft(left)
 	if a.json {
 		err = a.printJSON(struct {
 			statusJSON
@@ -102,11 +99,29 @@ func (a *app) reportSync(verdict error) error {
 	} else {
 		a.printDevices(status)
 		if left != nil && left.Mailboxes >= left.Needed {
-			a.line("edits left for the others in %d mailbox%s, until %s", left.Mailboxes, prose.When(left.Mailboxes > 1, "es"), prose.Stamp(left.Until))
+			a.line("edits left for the others in %d mailbox%s, until %s%s", left.Mailboxes, prose.When(left.Mailboxes > 1, "es"), prose.Stamp(left.Until),
+				prose.When(left.WithoutAttachments, ", but not all of their attachments"))
 		}
 		a.printWaiting(status)
 	}
 	return errors.Join(err, shortfall(verdict, status))
+}
+
+// warnIfNotLeft says what the mailboxes lack of this device's edits, and how that will get to the others.
+func warnIfNotLeft(left *keystead.Deposit) {
+	if left == nil {
+		return
+	}
+	next := "sync here again"
+	if left.OverQuota {
+		next = "what they lack is too large for a mailbox, so sync there and here in turn, or while both are online"
+	}
+	if left.Mailboxes < left.Needed {
+		console.Warn("this device's edits reached too few mailboxes (%d of the %d needed), so another device may sync without them; %s",
+			left.Mailboxes, left.Needed, next)
+	} else if left.WithoutAttachments {
+		console.Warn("some attachments are not left for the other devices; %s", next)
+	}
 }
 
 // fellShort reports whether a round's error is only that it left the device out of step.

@@ -19,6 +19,9 @@ const maxKept = wire.MaxParts - 1
 // maxDismissals bounds the removed devices for which a slot holds word.
 const maxDismissals = wire.MaxParts / 8
 
+// planParts is what those and replies leave for a plan.
+const planParts = maxKept - maxDismissals - maxReplies
+
 // wordUnconfirmed stands for no rolls that can be in force.
 var wordUnconfirmed = format.Digest{1}
 
@@ -96,24 +99,6 @@ func (b *Mailbox) Held(p *Part) int {
 
 // Holds reports whether the mailbox has all of a part.
 func (b *Mailbox) Holds(p *Part) bool { return b.Held(p) == int(p.Size) }
-
-// NoteWhole goes by the mailbox's own list of parts. A head is written before its pages, and an upload may never end.
-func (b *Mailbox) NoteWhole(w Write) {
-	uncovered := func(p *replica.Peer) bool { return !b.Covers(p) }
-	lacksOwn := slices.ContainsFunc(w.Plan.Own, func(p *Part) bool { return !b.Holds(p) && slices.ContainsFunc(p.For, uncovered) })
-	memory := b.memory()
-	unconfirmed := w.Plan.HasKeeper() && !b.isConfirmed() && !b.isCovered()
-	if memory.WholePos = 0; lacksOwn || unconfirmed || len(b.lacked(pagesOf(w.Due))) > 0 {
-		return
-	}
-	memory.WholePos, memory.WholeUntil = b.x.replica.Position(), b.lastsUntil(Write{Plan: w.Plan})
-	if memory.Keeper != nil && !w.Plan.HasKeeper() && len(w.Due) > 0 {
-		memory.Keeper.Since = b.x.replica.Now()
-	}
-	if b.isCovered() && len(b.lacked(pagesOf(w.Plan.Parts))) > 0 {
-		memory.WholeUntil = min(memory.WholeUntil, memory.CoveredUntil)
-	}
-}
 
 // Lists reports whether the slot's head offers a part.
 func (b *Mailbox) Lists(p *Part) bool { return b.listed[b.partID(p)] }

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"slices"
 
+	"keystead.example/keystead/internal/lists"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/servers/boxes"
 )
 
 // Part is one item of a deposit. Its ID follows from what it holds, so a plan needs no memory: a mailbox
@@ -33,6 +35,24 @@ type Plan struct {
 	Own []*Part
 	// kept lists the pages that are left to the mailbox's keeper.
 	kept []*Part
+
+	demand    *demand // nil if nobody lacks anything
+	overflows bool    // some part did not fit
+}
+
+// demand is all that a deposit would have, if it had the room.
+type demand struct {
+	quota     int
+	pages     []*Part
+	wants     []want
+	honouring map[boxes.Promise]*Plan
+}
+
+// want is one reader's share of that. needs leaves out of its queue what only may be of use.
+type want struct {
+	claim
+	reader *replica.Peer
+	needs  []*Part
 }
 
 // Plan works out a deposit within a quota. It has all that each peer's own statement lacks, whatever authors have said
@@ -51,7 +71,7 @@ func (x *Exchange) Plan(peers []*replica.Peer, quota int) *Plan {
 	acts, revisions, chunks := x.actParts(peers, limit, quota/2), x.pagesFor(peers, limit), chunkParts{}
 	parked, parkedChunks := x.parkedParts(peers, limit)
 	revisions = append(revisions, parked...)
-	var claims []*claim
+	d := &demand{quota: quota, pages: slices.Concat(acts, revisions), honouring: map[boxes.Promise]*Plan{}}
 	for _, p := range peers {
 		lacked := func(parts []*Part) []*Part {
 			return slices.DeleteFunc(slices.Clone(parts), func(part *Part) bool { return !slices.Contains(part.For, p) })
@@ -60,7 +80,7 @@ func (x *Exchange) Plan(peers []*replica.Peer, quota int) *Plan {
 		sealed := x.chunkParcels(x.replica.Offers.SealedChunksFor(p), maxPacked, min(packSize, limit))
 		attachments := x.chunkParcels(append(x.attachmentsFor(p), parkedChunks...), maxPacked, min(packSize, limit))
 		// A snapshot of history that the peer gets anyway goes behind the attachments, and like them.
-		attachments = append(attachments, x.chunkParcels(x.replica.Offers.NewSnapshotsFor(p), maxPacked, min(packSize, limit))...)
+		unasked := x.chunkParcels(x.replica.Offers.NewSnapshotsFor(p), maxPacked, min(packSize, limit))
 		// What a copy of the peer may lack comes last, or it could fill the room with what the peer already has.
 		pages := lacked(revisions)
 		forCopy := slices.DeleteFunc(slices.Clone(pages), func(part *Part) bool { return slices.Contains(part.stated, p) })
@@ -71,12 +91,20 @@ func (x *Exchange) Plan(peers []*replica.Peer, quota int) *Plan {
 			// A checkpoint is sent until the peer uses it, which it cannot without the piece that it has asked for.
 			first, pieces = nil, slices.Insert(pieces, 1, first...)
 		}
-		queue := slices.Concat(first, pieces, pages, chunks.list(p, sealed, false), chunks.list(p, attachments, true), forCopy)
+		needs := slices.Concat(first, pieces, pages, chunks.list(p, sealed, false), chunks.list(p, attachments, true))
+		queue := slices.Concat(needs, chunks.list(p, unasked, true), forCopy)
 		// A peer may have the acts already, and be unable to show it. So only the part after them is sure to help.
-		claims = append(claims, &claim{queue: queue, least: min(len(first)+1, len(queue))})
+		d.wants = append(d.wants, want{claim{queue: queue, least: min(len(first)+1, len(queue))}, p, needs})
 	}
-	plan, taken := new(Plan), share(claims, quota, maxKept-maxDismissals-maxReplies)
-	for _, page := range slices.Concat(acts, revisions) {
+	return x.fit(d, nil)
+}
+
+// fit shares the quota, around some parts that must stay.
+func (x *Exchange) fit(d *demand, promised []*Part) *Plan {
+	taken := share(lists.Map(d.wants, func(w want) *claim { return &w.claim }), promised, d.quota, planParts)
+	leftOut := func(p *Part) bool { return !slices.Contains(taken, p) }
+	plan := &Plan{demand: d, overflows: slices.ContainsFunc(d.wants, func(w want) bool { return slices.ContainsFunc(w.needs, leftOut) })}
+	for _, page := range d.pages {
 		if slices.Contains(taken, page) {
 			plan.Parts = append(plan.Parts, page)
 		} else {

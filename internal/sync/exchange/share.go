@@ -34,6 +34,12 @@ func (s *slot) take(c *claim, n int) bool {
 	return true
 }
 
+// takeFront adds as many of a claim's parts as fit.
+func (s *slot) takeFront(c *claim) {
+	for len(c.queue) > 0 && s.take(c, 1) {
+	}
+}
+
 // crowdsOut reports whether a part fits in a number of bytes by itself, and not behind some others.
 func crowdsOut(ahead []*Part, part *Part, bytes int) bool {
 	left := bytes - sealedSize(int(part.Size))
@@ -47,16 +53,16 @@ func crowdsOut(ahead []*Part, part *Part, bytes int) bool {
 // share takes parts from the fronts of some queues, within a number of bytes and of parts. First each in turn gets the
 // least that helps, since a plan has no memory and a share that is too small would stay so. Then the one that has
 // had the least bytes or parts goes next. Nothing is taken from behind a part that did not fit.
-func share(claims []*claim, bytes, count int) []*Part {
+// Promised parts give way only to the first claim's least, for which their spare has room unless the quota is tiny.
+func share(claims []*claim, promised []*Part, bytes, count int) []*Part {
 	s := slot{bytes: bytes, count: count, packed: maxPacked}
-	for i, c := range claims {
-		if s.take(c, c.least) {
-			continue
-		}
-		// Acts may fill several deposits. The first claim then has all the room, and no later one goes ahead of another.
-		for i == 0 && len(c.queue) > 0 && s.take(c, 1) {
-		}
-		break
+	fits := s.take(claims[0], claims[0].least)
+	if !fits { // Acts may fill several deposits. The first claim then has all the room, and no later one goes ahead of another.
+		s.takeFront(claims[0])
+	}
+	s.takeFront(&claim{queue: promised})
+	for _, c := range claims[1:] {
+		fits = fits && s.take(c, c.least)
 	}
 	had := func(c *claim) int64 { return max(int64(c.bytes)*int64(count), int64(c.count)*int64(bytes)) }
 	for {

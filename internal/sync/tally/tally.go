@@ -32,6 +32,10 @@ type Mailbox struct {
 	Written bool
 	// Until is when the first of those edits, or of their parents, then expires there, in Unix milliseconds.
 	Until int64
+	// FilesUntil is that for their attachments. It is zero if the mailbox lacks some.
+	FilesUntil int64
+	// OverQuota says that it has too little room for all that the peers lack.
+	OverQuota bool
 	// Told says that it is on standby, where only word of a backlog is left, and has shown that word.
 	Told bool
 	// Expected says that it has been asked, and has neither answered nor refused.
@@ -97,8 +101,20 @@ type Count struct {
 // Enough reports whether those are enough.
 func (c Count) Enough() bool { return c.Got >= c.Needed }
 
-// Until returns how long every mailbox that has this device's edits keeps them and their parents, or 0 if none has them.
-func (p Place) Until() (until int64) {
+// filesUntil returns how long some mailbox keeps all the attachments of this device's edits, or 0. They go to one at a time.
+func (p Place) filesUntil() (until int64) {
+	for _, m := range p {
+		if m.Written {
+			until = max(until, m.FilesUntil)
+		}
+	}
+	return until
+}
+
+// Until returns how long every mailbox that has this device's edits keeps them and their parents, and one has any attachments.
+// It is 0 if none has them.
+func (p Place) Until() int64 {
+	until := p.filesUntil()
 	for _, m := range p {
 		if m.Written {
 			until = min(cmp.Or(until, m.Until), m.Until)
@@ -161,6 +177,8 @@ type Verdict struct {
 	Left *Count
 	// LeftUntil is the earliest Until of the places that have them.
 	LeftUntil int64
+	// FilesWait says that one of those lacks some of their attachments, and OverQuota that what is lacking has no room.
+	FilesWait, OverQuota bool
 }
 
 // Reached reports whether the device has heard enough to say that it has the others' news.
@@ -213,6 +231,9 @@ func (v *Verdict) judgeDeposit(p Peer) {
 		if until := place.Until(); until != 0 {
 			v.LeftUntil = min(cmp.Or(v.LeftUntil, until), until)
 		}
+		whole := left.Enough() && place.filesUntil() != 0
+		v.FilesWait = v.FilesWait || left.Enough() && !whole
+		v.OverQuota = v.OverQuota || !whole && slices.ContainsFunc(place, func(m Mailbox) bool { return m.OverQuota })
 		if v.Left == nil || left.Got-left.Needed < v.Left.Got-v.Left.Needed {
 			v.Left = &left
 		}
