@@ -1325,3 +1325,7 @@ A second reader, a model that ran nothing, found both stricter than before.
 
 The model in `lab/edits` let one side of a conflict that an undo had put back replace the other's past, unless their values were equal. It now never does.
 That demands more current values after a second undo, and [found the same fault in the product](bugs/a-second-undo-drops-one-side-of-a-conflict.md). One sample that it had rejected passes. It has had no second reader.
+
+## A reader that no longer has to wait
+
+`keeper-is-removed-by-its-reader-who-waits` expected a reader to be behind after it had removed the keeper. It [now gets the edit](bugs/an-edit-waits-if-its-reader-removes-the-keeper.md), so the mailboxes withhold the keeper's pages from it. The expectations are the same.

@@ -59,4 +59,4 @@ The target of no more than with none lost is **missed**, by half. Nothing is dro
 
 The scenarios named `keeper-*` have it die, expire, be removed, restored, lost or hidden, and fail its reader. Four rules have planted bugs. No scenario has a keeper that is a browser or copied.
 Random scripts seldom reach 32 KiB, so 440 fresh seeds ran with 1 KiB in its place. Two failed, with one seed, of which the plain run fails in the same way without this change.
-One price is open: [an edit waits if its reader removes the keeper](bugs/an-edit-waits-if-its-reader-removes-the-keeper.md).
+One price has been mended since: [an edit waited if its reader removed the keeper](bugs/an-edit-waits-if-its-reader-removes-the-keeper.md).

@@ -1,8 +1,6 @@
 # A check-in drops a left edit before it is uploaded again
 
-State: open
-
-The case that was found is fixed. What stays, below, has no test.
+State: fixed
 
 **Found by** the harness of [restores on real programs](../a-slot-is-left-only-when-all-is-kept.md), in one run of 88.
 
@@ -43,6 +41,6 @@ That fix gave old parts only the room that the plan left, and knew only of pages
 **What failed.** Storing every offered part made the state 12.5 kB for 170 small attachments and one mailbox, and the simulator's check of its size refused that. Reading the head costs one round trip, once in a connection, and only while parts are absent.
 A device that was not paired first kept its parts beside word of removals that had taken the whole quota. `word-of-removals-outgrows-the-quota` showed it trying for ever, so that word now gets what the parts leave.
 
-**What stays.** A backlog that outgrows the quota is shared among the peers, and what the share leaves out is dropped. `sync` then no longer says that it is left. So is an old part whose successors need more than one check-in can carry, about 1 MiB, when there is no room for one of them.
+**Past the quota.** A backlog that outgrew it was shared anew, and what the share left out was dropped. So was an old part when there was no room for one of its successors. What is called left now [keeps its room, and some to spare](../a-promise-has-room.md).
 
 **Tests.** `a-removal-drops-nothing-of-a-large-backlog`, `regrouped-pages-drop-nothing-beside-a-full-quota` and `a-regrouped-pack-drops-no-left-file` each failed 6 seeds of 6 before. `regrouped-pages-arrive-beside-a-full-quota` holds that the new parts still get in.

@@ -34,9 +34,11 @@ func (b *Mailbox) noteForgotten() {
 	}
 }
 
-func (b *Mailbox) readAfresh(o *Offer) {
+func (b *Mailbox) readAfresh(o *Offer) *inheritance {
 	afresh := &Offer{Deposit: o.Deposit, items: o.items, done: map[format.Hash]bool{}, tried: map[format.Hash]bool{}}
-	b.abandoned = append(b.abandoned, &inheritance{offer: afresh, mark: wire.Mark{Slot: o.Slot}, length: firstRange})
+	in := &inheritance{offer: afresh, mark: wire.Mark{Slot: o.Slot}, length: firstRange}
+	b.abandoned = append(b.abandoned, in)
+	return in
 }
 
 // noteAbandoned takes the slots of earlier keys from an answer, by the link keys that their heads claim.
@@ -108,6 +110,8 @@ func (b *Mailbox) endAbandoned(in *inheritance) {
 		in.parents = slices.DeleteFunc(slices.Clone(in.offer.Stated.Frontier()), func(t format.Ref) bool { return r.Graph().Holds(t) || in.of.HasSetAside(t) })
 	}
 	switch {
+	case in.gathers:
+		b.endGathering()
 	case in.of == nil || !b.mayRead(in):
 	case len(in.parents) > 0:
 		b.abandoned = append(b.abandoned, &inheritance{head: in.head, mark: in.mark, length: firstRange, of: in.of, parents: in.parents})

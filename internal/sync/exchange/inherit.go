@@ -32,6 +32,8 @@ type inheritance struct {
 	// of is nil unless the slot is one of earlier keys. parents are then the revisions that it waits for.
 	of      *places.Abandoned
 	parents []format.Ref
+	// gathers says that its pages are only kept in memory, for a peer's statement to choose from.
+	gathers bool
 }
 
 // ownPosition returns the counter up to which this device's slot need not be shown.
@@ -74,6 +76,8 @@ func (b *Mailbox) ownToRead() *inheritance {
 func (b *Mailbox) mayRead(in *inheritance) bool {
 	r := b.x.replica
 	switch {
+	case in.gathers:
+		return b.mayGather()
 	case in.of != nil:
 		return r.Self().Paired() && slices.Contains(r.Places.Abandoned(), in.of)
 	case in == b.inherited:
@@ -188,7 +192,7 @@ func (b *Mailbox) TakeInherited(r *wire.Range) (asked bool, err error) {
 	in.asked, in.data, in.length = nil, append(in.data, piece.Data...), min(2*in.length, longestRange)
 	switch {
 	case len(in.data) == int(in.item.Size):
-		in.short = !b.x.takeInheritedItem(in) || in.short
+		in.short = !b.takeInheritedItem(in) || in.short
 	case len(piece.Data) > 0 && len(in.data) < int(in.item.Size) && len(in.data)%Segment == 0:
 		return true, nil
 	default:
@@ -200,7 +204,8 @@ func (b *Mailbox) TakeInherited(r *wire.Range) (asked bool, err error) {
 }
 
 // takeInheritedItem stores an item that has come whole, and reports whether it was sound.
-func (x *Exchange) takeInheritedItem(in *inheritance) bool {
+func (b *Mailbox) takeInheritedItem(in *inheritance) bool {
+	x := b.x
 	if in.item.HoldsChunks() {
 		_, bad := x.TakeItem(in.item, in.data)
 		// A snapshot that is now whole may have the parents that a page lacked.
@@ -216,6 +221,8 @@ func (x *Exchange) takeInheritedItem(in *inheritance) bool {
 		return false
 	}
 	switch {
+	case in.gathers:
+		b.gathered, b.gatheredSize = append(b.gathered, page.ParsedRevisions...), b.gatheredSize+len(in.data)
 	case in.of != nil:
 		x.replica.TakeAbandoned(in.of, page)
 	case writer.ID == x.replica.ID():

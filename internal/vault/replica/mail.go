@@ -85,6 +85,16 @@ func (r *Replica) Take(m *Mail) *peers.Peer {
 	return r.peers.Get(p.ID)
 }
 
+// TakeStated stores those of some revisions, from anywhere, that peers have stated they hold.
+func (r *Replica) TakeStated(revisions []*format.Revision) {
+	for _, p := range slices.Clone(r.peers.All()) {
+		if r.trust.Self().Paired() && r.peers.Get(p.ID) != nil { // What one has stated may remove another.
+			r.takeRevisions(r.gate.Stated(p, revisions))
+			r.review()
+		}
+	}
+}
+
 func (r *Replica) takeGossip(m *Mail) {
 	for _, raw := range m.Gossip {
 		if r.peers.Any(func(p *peers.Peer) bool { return bytes.Equal(p.Statement, raw) }) {
