@@ -117,7 +117,8 @@ func (s *session) run(ctx context.Context, req request) (any, error) {
 	if op.Has(ops.LeavesSecrets) {
 		s.keys.trim()
 	}
-	if op.Has(ops.Repeats) && s.closing.Err() != nil {
+	// A device that has retired is why its host closes, and leaves no vault for the next.
+	if op.Has(ops.Repeats) && s.closing.Err() != nil && (op != ops.Retire.Row || err != nil) {
 		return nil, errAgain
 	}
 	if status, ok := out.(*keystead.Status); ok { // Another session's lease opens nothing to this one.
