@@ -1329,3 +1329,9 @@ That demands more current values after a second undo, and [found the same fault 
 ## A reader that no longer has to wait
 
 `keeper-is-removed-by-its-reader-who-waits` expected a reader to be behind after it had removed the keeper. It [now gets the edit](bugs/an-edit-waits-if-its-reader-removes-the-keeper.md), so the mailboxes withhold the keeper's pages from it. The expectations are the same.
+
+## A recovered device holds what its backup's writer had left
+
+`TestARecoveredDeviceDoesNotForgetThatItIsBehind` wanted no doubt but `unopened`. The device [now gets the last edit](bugs/a-rejoined-folder-does-not-read-its-old-slot.md#a-recovery-from-a-backup-file), as held.
+The test demands that, accepts it, and then has the same assertions.
+The transcript `recover_unopened` needs a deposit that the new device cannot open, so the backup is now made under keys that the depositor has not heard of. Its assertions are the same. Neither has had a second reader.

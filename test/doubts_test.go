@@ -259,6 +259,12 @@ func testARecoveredDeviceDoesNotForgetThatItIsBehind(t *testing.T) {
 	d.Vault, err = keystead.Recover(w.context(d), d.options, vouched(keystead.Recovery{PaperKey: w.paper, Name: "new", Passphrase: passphrase, KeepOthers: true}), &backup)
 	w.ok(err)
 	w.fails("its sync", d.Sync(t.Context()), keystead.ErrBehind)
+	held, err := d.Held() // The laptop's slot has the last edit, and not those before it.
+	if w.ok(err); len(held) != 1 || held[0].Value != "newer" {
+		t.Fatalf("it holds %+v", held)
+	}
+	_, err = d.Accept(held[0].ID)
+	w.ok(err)
 	passed.Store(int64(8 * 24 * time.Hour))
 	w.wantDoubts("a week on, it", w.status(d).Doubts, keystead.DoubtUnopened)
 	w.ok(d.RemoveDevice("laptop"))

@@ -23,6 +23,12 @@ func (r *Replica) dumpWithout(d backup.Scanner, omit [][]byte) SignedDump {
 		return func(func(kv.Write) error) error { return local.ErrLeft }
 	}
 	self, link, now := r.self, r.link, r.local.Wall
+	if self.Link != (crypt.Secret{}) {
+		var err error
+		if d, err = backup.WithOpeningKey(d, link.OpeningKey(), r.trust.Roster().Paper.Identity, r.cfg.Seal); err != nil {
+			return func(func(kv.Write) error) error { return err }
+		}
+	}
 	return func(visit func(kv.Write) error) error {
 		sum, err := backup.HashDump(withoutSpares{d}, self.Vault, now, omit, visit)
 		if err != nil || self.Link == (crypt.Secret{}) {

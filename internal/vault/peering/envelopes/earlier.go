@@ -15,10 +15,10 @@ import (
 // Until a peer has heard that this device has new keys, it seals its deposits and bundles to the earlier ones, and
 // it may never come back to write them again. So the half of each earlier link key that opens envelopes is kept
 // until every peer has heard, and its own slots are read. An identity that stays paired is another device, whose letters
-// a thief of this one must not go on reading. So that key is kept only by a folder that is paired again, and only for its slots.
+// a thief of this one must not go on reading. So that key is kept only by a folder that is paired again or recovered from its backup, and only for its slots.
 
 // earlierKeysKey is where Meta holds them. They are sealed under the present link key, so a keystore
-// guards them as it does that one, and a backup gives nothing away.
+// guards them as it does that one, and a backup does not give them away.
 var earlierKeysKey = []byte("earlier link keys")
 
 // maxEarlierKeys bounds the work that an envelope for others causes. The latest are kept.
@@ -55,7 +55,7 @@ func (po *Post) KeepEarlierKeys(keys []crypt.OpeningKey) {
 
 // ForgetEarlierKeys erases the keys that have done their job.
 func (po *Post) ForgetEarlierKeys() {
-	if po.trust.Roster().Of(format.Remove) == nil && po.trust.Self().Admission.Op.Was == nil {
+	if po.trust.Roster().Of(format.Remove) == nil && po.trust.Self().Admission.Op.Was == nil && po.trust.Self().Admission.Author != po.trust.Roster().Paper.ID {
 		return // There are none, so the disk need not be read.
 	}
 	if keys := po.EarlierKeys(); slices.ContainsFunc(keys, po.isSpent) {

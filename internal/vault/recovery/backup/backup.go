@@ -3,6 +3,7 @@
 package backup
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 
@@ -37,6 +38,30 @@ var backupTables = []kv.Table{kv.Meta, kv.Log, kv.Bodies, kv.Acts, kv.Chunks, kv
 // Scanner is the part of kv.Disk that Dump needs.
 type Scanner interface {
 	Scan(t kv.Table, visit func(key, value []byte) error) error
+}
+
+// adding is a store with one more entry in Meta. That takes its place in the order of keys, as it will where the signature is checked.
+type adding struct {
+	store      Scanner
+	key, value []byte
+}
+
+func (a adding) Scan(t kv.Table, visit func(key, value []byte) error) error {
+	due := t == kv.Meta
+	err := a.store.Scan(t, func(key, value []byte) error {
+		if due && bytes.Compare(key, a.key) >= 0 {
+			due = false
+			// An earlier release leaves such an entry of the backup that it recovered from in the store.
+			if err := visit(a.key, a.value); err != nil || bytes.Equal(key, a.key) {
+				return err
+			}
+		}
+		return visit(key, value)
+	})
+	if err == nil && due {
+		return visit(a.key, a.value)
+	}
+	return err
 }
 
 // Dump visits what a backup holds: the store, without this device's keys and findings.

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"errors"
 
 	"keystead.example/keystead/internal/proto/format"
@@ -47,31 +46,8 @@ func decodeLacks(data []byte) (lacks []status.Lack, err error) {
 	return lacks, nil
 }
 
-// Noting returns a store with that entry added. It takes its place in the order of keys, as it will where the signature is checked.
-func Noting(d Scanner, lacks []status.Lack) Scanner { return noting{d, encodeLacks(lacks)} }
-
-type noting struct {
-	store Scanner
-	note  []byte
-}
-
-func (n noting) Scan(t kv.Table, visit func(key, value []byte) error) error {
-	due := t == kv.Meta
-	err := n.store.Scan(t, func(key, value []byte) error {
-		if due && bytes.Compare(key, lacksKey) >= 0 {
-			due = false
-			// An earlier release leaves the note of the backup that it recovered from in the store.
-			if err := visit(lacksKey, n.note); err != nil || bytes.Equal(key, lacksKey) {
-				return err
-			}
-		}
-		return visit(key, value)
-	})
-	if err == nil && due {
-		return visit(lacksKey, n.note)
-	}
-	return err
-}
+// Noting returns a store with that entry added.
+func Noting(d Scanner, lacks []status.Lack) Scanner { return adding{d, lacksKey, encodeLacks(lacks)} }
 
 // WriterLacked returns what the writer of the backup that was just loaded knew that it lacked.
 // One of an earlier release has no such note, and shows only whether its writer was restored.

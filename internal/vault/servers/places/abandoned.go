@@ -12,7 +12,7 @@ import (
 
 // A folder that takes new keys removes the old ones, and no peer reads their slots after that. If it had been put back,
 // those may have the only copy of an edit that it was told had been left for the others. So it goes back and reads them.
-// So does a folder that is paired again, whose old keys another device has removed, or soon will.
+// So does a folder that is paired again, whose old keys another device has removed, or soon will, and one that is recovered from a backup.
 
 // Abandoned stands for the slots of keys that this folder has replaced.
 type Abandoned struct {
@@ -30,7 +30,7 @@ type Abandoned struct {
 	Age int64 `cbor:"8,keyasint,omitempty"`
 	// Read says that it waits only for a peer's answer, which may show another place.
 	Read bool `cbor:"7,keyasint,omitempty"`
-	// Link is the writer's link key, if the folder has been paired again since. The new store may not know the writer yet.
+	// Link is the writer's link key, if the folder has been paired again since, or recovered from a backup. The new store may not know the writer yet.
 	Link format.PublicKey `cbor:"9,keyasint,omitzero"`
 	// Known has, for some boxes, a counter of the writer's up to which no deposit has anything that the earlier store lacked.
 	Known map[wire.Name]uint64 `cbor:"10,keyasint,omitempty"`
@@ -59,7 +59,7 @@ func (a *Abandoned) IsRead(box wire.Name) bool {
 // hasSlots reports whether this device can have written to a mailbox.
 func (pl *Places) hasSlots() bool {
 	all := pl.AllServers()
-	return !pl.local.Backup && all != nil && (len(all.Mailboxes) > 0 || pl.HasChangedServers())
+	return all != nil && (len(all.Mailboxes) > 0 || pl.HasChangedServers())
 }
 
 // ownSlots stands for those of the present keys.
@@ -73,8 +73,16 @@ func (pl *Places) ownSlots() *Abandoned {
 
 // NoteAbandoned comes before this device takes new keys.
 func (pl *Places) NoteAbandoned() {
-	if pl.trust.Self().Paired() && pl.hasSlots() {
+	if pl.trust.Self().Paired() && pl.hasSlots() && !pl.local.Backup {
 		pl.addAbandoned(pl.ownSlots())
+	}
+}
+
+// NoteLostDevice comes before a recovery from a backup that has its writer's key. That device may stay paired.
+func (pl *Places) NoteLostDevice() {
+	if a := pl.ownSlots(); pl.hasSlots() {
+		a.Link = pl.trust.Self().LinkDH
+		pl.addAbandoned(a)
 	}
 }
 

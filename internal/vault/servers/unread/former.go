@@ -3,7 +3,6 @@ package unread
 import (
 	"slices"
 
-	"keystead.example/keystead/internal/lists"
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/peering/peers"
@@ -15,7 +14,10 @@ import (
 // SucceedKeys notes the link keys, the leases and the peers' statements of the store whose folder this one has taken over.
 // Only its private half shows that a key was the folder's.
 func (dp *Deposits) SucceedKeys(held []crypt.OpeningKey, leases map[format.DeviceID]uint64, statements map[format.DeviceID][]byte) {
-	dp.state.FormerKeys, dp.state.FormerLeases, dp.state.FormerStatements = lists.Map(held, crypt.OpeningKey.Public), leases, statements
+	dp.state.FormerKeys, dp.state.FormerLeases, dp.state.FormerStatements = nil, leases, statements
+	for _, key := range held {
+		dp.state.FormerKeys = append(dp.state.FormerKeys, key.Public())
+	}
 }
 
 // FormerLeases returns the counters up to which the folder holds all that its earlier identities had. It leaves out any
