@@ -1,6 +1,7 @@
-# make          builds bin/keystead and bin/keystead-server for this machine
-# make dist     builds a release in dist/; the .deb files need dpkg-deb
-# make cross    checks that everything compiles for every platform
+# make            builds bin/keystead and bin/keystead-server for this machine
+# make dist       builds a release in dist/; the .deb files need dpkg-deb
+# make extension  builds only the browser extension there
+# make cross      checks that everything compiles for every platform
 export CGO_ENABLED := 0
 export GOARM := 6
 export SOURCE_DATE_EPOCH ?= $(shell git log -1 --format=%ct 2>/dev/null)
@@ -19,7 +20,7 @@ os = $(word 1,$(subst -, ,$*))
 arch = $(word 2,$(subst -, ,$*))
 target = GOOS=$(os) GOARCH=$(arch)
 
-.PHONY: all wasm dist dist-start cross browser clean
+.PHONY: all wasm dist dist-start extension cross browser clean
 
 all: wasm
 	$(build) -o bin/ $(PROGRAMS:%=./cmd/%)
@@ -28,13 +29,16 @@ all: wasm
 wasm:
 	GOOS= GOARCH= go run ./packaging/wasm -quality $(BROTLI_QUALITY) internal/app/webapp/built
 
-dist: $(PLATFORMS:%=dist-%) $(patsubst linux-%,deb-%,$(filter linux-%,$(PLATFORMS)))
+dist: extension $(PLATFORMS:%=dist-%) $(patsubst linux-%,deb-%,$(filter linux-%,$(PLATFORMS)))
 	cd $(DIST) && shasum -a 256 keystead* NOTICES > SHA256SUMS
 
 dist-start: wasm
 	mkdir -p $(DIST)
 	rm -f $(DIST)/keystead* $(DIST)/SHA256SUMS
 	packaging/notices > $(DIST)/NOTICES
+
+extension: dist-start
+	GOOS= GOARCH= go run ./packaging/extension $(DIST)
 
 dist-%: dist-start
 	for p in $(PROGRAMS); do \

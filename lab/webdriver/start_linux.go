@@ -52,17 +52,26 @@ func InEach(t *testing.T, test func(*testing.T, Kind)) {
 // Start runs a browser with a new profile, which saves downloads in a folder.
 // It sends all of its requests, its own too, to a proxy on loopback. Only those for loopback itself go straight there.
 func (k Kind) Start(t *testing.T, proxy *net.TCPAddr, downloads string) *Browser {
+	return k.StartWith(t, proxy, downloads, nil)
+}
+
+// StartWith is Start with an extension, which is installed for good. It is a package as a store would take it, or nil.
+func (k Kind) StartWith(t *testing.T, proxy *net.TCPAddr, downloads string, extension []byte) *Browser {
 	home, env := newHome(t)
 	profile := filepath.Join(home, "profile")
 	must(t, os.Mkdir(profile, 0o700))
+	var args []string
+	if extension != nil {
+		args = k.install(t, profile, extension)
+	}
 	var start func() *Browser
 	start = func() (b *Browser) {
 		if k == Chromium {
-			b = startChromium(t, profile, env, proxy, downloads)
+			b = startChromium(t, profile, env, proxy, downloads, args)
 		} else {
 			b = StartFirefox(t, profile, env, proxy, Object{
 				"browser.download.folderList": 2, "browser.download.dir": downloads, "browser.download.alwaysOpenPanel": false,
-				"dom.events.testing.asyncClipboard": true,
+				"dom.events.testing.asyncClipboard": true, "xpinstall.signatures.required": false, "extensions.autoDisableScopes": 0,
 			})
 		}
 		b.again = start
@@ -130,7 +139,7 @@ func StartFirefox(t *testing.T, profile string, env []string, proxy *net.TCPAddr
 }
 
 // startChromium goes through chromedriver, since Chromium itself does not speak BiDi.
-func startChromium(t *testing.T, profile string, env []string, proxy *net.TCPAddr, downloads string) *Browser {
+func startChromium(t *testing.T, profile string, env []string, proxy *net.TCPAddr, downloads string, more []string) *Browser {
 	binary, err := exec.LookPath("chromium")
 	must(t, err)
 	args := []string{
@@ -152,7 +161,7 @@ func startChromium(t *testing.T, profile string, env []string, proxy *net.TCPAdd
 		return err
 	})
 	return connect(t, Chromium, process, "ws://127.0.0.1:"+strings.TrimSuffix(port, "."), Object{"goog:chromeOptions": Object{
-		"binary": binary, "args": args, "prefs": Object{
+		"binary": binary, "args": append(args, more...), "enableExtensionTargets": more != nil, "prefs": Object{
 			"download.default_directory":                                 downloads,
 			"profile.default_content_setting_values.automatic_downloads": 1,
 			"profile.default_content_setting_values.clipboard":           1,

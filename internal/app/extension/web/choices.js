@@ -1,0 +1,96 @@
+// The chooser's cards: one for each form to fill, and one for each login to save.
+
+import { call } from "./api.js";
+import { button, field, input } from "./controls.js";
+import { badge, fill, h, hint, named, note, p, row } from "./dom.js";
+import { api } from "./platform.js";
+
+/** In Punycode, as a look-alike shows best. @param {string} address */
+const siteOf = (address) => named(new URL(address).origin.replace("https://", ""));
+
+/** @param {Child[]} body */
+export const card = (...body) => h("section", "card stack", body);
+
+/** @param {string} verb @param {Choice} choice @param {() => unknown} work */
+const option = (verb, { login, path, doubt, side }, work) =>
+  button(
+    [
+      h("strong", {}, verb, named(login || path)),
+      " ",
+      doubt && badge("warning", doubt),
+      h("span", "hint", named(path), side && [" · ", named(side)]),
+    ],
+    work,
+    "option",
+  );
+
+/** @param {import("./frames.js").Frame} frame @param {number} tab @param {Actions["site-logins"][1]} found @param {() => unknown} done */
+export function fillCard({ wants, within, fill: give }, tab, { list, may_lack, left_out }, done) {
+  const { address } = wants;
+  /** A frame gets only what its form has a field for. @param {Choice} choice @param {boolean} codeOnly */
+  async function choose(choice, codeOnly) {
+    const { login, password, code } = await call("site-fill", { address, choice });
+    await give(codeOnly ? { code } : { login: wants.login ? login : "", password: wants.password ? password : "" });
+    await done();
+  }
+  async function generate() {
+    const password = await call("generate", {});
+    // It is kept before the site can have it.
+    if (!(await api.runtime.sendMessage({ ask: "keep", tab, typed: { address, login: wants.typedLogin, password } }))) {
+      throw new Error("the password could not be kept, so it was not filled in");
+    }
+    await give({ generated: password });
+    await done();
+  }
+  const options = (list ?? []).flatMap((choice) => [
+    ((wants.login && choice.login) || (wants.password && choice.has_password)) && option("Fill in ", choice, () => choose(choice, false)),
+    wants.code && choice.has_code && option("One-time code of ", choice, () => choose(choice, true)),
+  ]);
+  const framed = within !== new URL(address).origin;
+  return card(
+    h("h2", {}, siteOf(address)),
+    framed && note("warning", p("This form is inside a page of ", within ? siteOf(within) : "another site", ".")),
+    list?.some((choice) => choice.doubt) && note("warning", "A login with a mark may not be the right one. The vault says why."),
+    options,
+    !options.some(Boolean) && p(list ? "No login for this site has what this form asks for." : "The vault has no login for this site."),
+    may_lack && note("warning", "Keystead is unsure: a login may be held, or not have come yet."),
+    left_out && note("warning", "A login that is not text is left out."),
+    wants.password && row(button("Make a new password", generate)),
+  );
+}
+
+/** @param {Unsaved} unsaved @param {Actions["site-logins"][1]} found @param {(outcome: string) => unknown} end */
+export function saveCard({ address, login, password, generated }, { list }, end) {
+  const name = input({ value: login });
+  const options = h("div", "stack");
+  /** @param {Choice} [choice] */
+  async function save(choice) {
+    await call("site-save", { address, login: name.value, password, choice });
+    await end("The login is saved.");
+  }
+  function draw() {
+    // An update would give another account's record this one's name.
+    const same = (list ?? []).filter((choice) => !name.value || !choice.login || choice.login === name.value);
+    const saved = same.find((choice) => choice.saved && (!name.value || choice.login));
+    fill(
+      options,
+      saved
+        ? [p("The vault has this login already, as ", named(saved.path), "."), row(button("Good", () => end("Nothing was changed."), "primary"))]
+        : [
+            same.map((choice) => option("Update ", choice, () => save(choice))),
+            row(
+              button("Save as a new login", () => save(), same.length ? "" : "primary"),
+              button("Discard", () => end("The login was not saved.")),
+            ),
+          ],
+    );
+  }
+  name.oninput = draw;
+  draw();
+  return card(
+    h("h2", {}, "A login for ", siteOf(address)),
+    generated && hint("Keystead made this password. It is lost when the browser closes, unless you save it."),
+    field("User name", name),
+    options,
+  );
+}
