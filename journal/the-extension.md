@@ -1,0 +1,43 @@
+# The extension
+
+## The problem
+
+[The web app](the-web-app.md) cannot fill in a login, and its host can change its code. The native host needs a daemon, which a phone has not got.
+An earlier study by a model ran the device in an extension that filled a lone login at any click, with no screen. Its findings are marked below.
+
+## Where the owner chooses
+
+The rule: a page learns nothing of the vault without the owner's tap.
+
+| Option | Verdict |
+|---|---|
+| Fill at a click on the field | The study's. Any click that a page can steer gives the login away |
+| A list drawn in the page | One tap fewer. But the page can make it transparent and move it under a tap, and its size tells how many logins there are. Not built |
+| The toolbar's popup alone | Safe, but on Android it is deep in a menu, and neither browser's driver lists it as a tab |
+| **A button in the page that only opens a window of the extension's** | Chosen. The button is the same whatever the vault holds, so a stolen tap opens a window and no more |
+
+A page still decides when that window opens, and could time it for the second half of a double click. So a card takes no tap for its first half second.
+
+Other managers offer to save only what they do not have. That lets a page send a guess, and watch for the offer. Here the script in the page offers whatever it did not just fill in, and only the window says "has this login already". The price is a needless offer after a known password is typed by hand.
+
+## Which site asks
+
+The window has each frame open a port to it. The browser names that frame's origin, and a port ends with its document. The frame's word for its path counts only within that origin, where a page can change its path anyway. A sandboxed page has no origin, and gets nothing.
+The native host's code for offers and updates moved to `app/autofill`, and its tests passed with one name changed. The extension's side remembers nothing: a choice names a version, and each fill or save looks the address up again.
+
+## Where the device lives
+
+| Option | Verdict |
+|---|---|
+| Firefox, manifest version 3 | It ended the idle background page, and the next fill failed. The study's finding; not tried again |
+| **Firefox, version 2** | Chosen |
+| Chromium's service worker | It can start no worker, and ends when idle |
+| **Chromium's offscreen page** | Chosen. It can use no tabs or windows, so `opener.js` does that, with its state in `storage.session` |
+
+The page reaches the device by a port. A `BroadcastChannel` would need no Base64, but does not tell when the other side has gone.
+
+## What I guessed wrong
+
+- Firefox keeps a port open while it keeps a page for Back. A fill for a page that had been left was never answered. The frame now closes its port at `pagehide`.
+- Firefox names a tab's address only to an extension with permission for that host, even to one whose script runs there. Without it, every form seemed to be in another site's frame.
+- The news of a save came before the save's own answer, and redrew the card as "has this login already". Outcomes are now state, not marks on a card.
