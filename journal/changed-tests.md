@@ -1335,3 +1335,10 @@ That demands more current values after a second undo, and [found the same fault 
 `TestARecoveredDeviceDoesNotForgetThatItIsBehind` wanted no doubt but `unopened`. The device [now gets the last edit](bugs/a-rejoined-folder-does-not-read-its-old-slot.md#a-recovery-from-a-backup-file), as held.
 The test demands that, accepts it, and then has the same assertions.
 The transcript `recover_unopened` needs a deposit that the new device cannot open, so the backup is now made under keys that the depositor has not heard of. Its assertions are the same. Neither has had a second reader.
+
+## Four gateways, and a witness for a shed dial
+
+Both follow changes of design, and have had no second reader.
+
+- A device without UDP now [holds all four gateways](bad-days.md). `TestADeviceWithoutUDPHoldsOnlyItsRelays` wants four connections to relays, not two, and still none to a mailbox. Two tests that took "the relays that it holds" for its first two now name those by rank.
+- Four tests of the courier began with a device whose only server had lost its ask and shed its dial, and wanted it to wait. Those are the very bytes of [a bug](bugs/a-shed-dial-makes-an-edit-late.md), whose test wanted it not to. They now have a second server that answers. Their assertions are the same.

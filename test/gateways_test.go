@@ -129,14 +129,6 @@ func (all *dials) to(servers []wire.Server) (made, open int) {
 	return made, open
 }
 
-// held returns the servers to which there is a connection.
-func (all *dials) held(servers []wire.Server) []wire.Server {
-	return slices.DeleteFunc(slices.Clone(servers), func(s wire.Server) bool {
-		_, open := all.to([]wire.Server{s})
-		return open == 0
-	})
-}
-
 // watching returns a laptop that is offline, and a phone without UDP that has been online for a while.
 func (p *gatewayPool) watching() (laptop, phone *device, conns *dials) {
 	all := p.devices(2)
@@ -179,7 +171,7 @@ func TestADeviceWithoutUDPHoldsOnlyItsRelays(t *testing.T) {
 		laptop, phone, conns := p.watching()
 		paths := slices.DeleteFunc(p.status(phone).Paths, func(p keystead.PathInfo) bool { return !p.Up })
 		_, relays := conns.to(p.edition.Relays)
-		if _, mailboxes := conns.to(p.edition.Mailboxes); len(paths) != 11 || relays != 2 || mailboxes != 0 {
+		if _, mailboxes := conns.to(p.edition.Mailboxes); len(paths) != 11 || relays != 4 || mailboxes != 0 {
 			t.Fatalf("%d paths have %d connections to relays, and %d to mailboxes", len(paths), relays, mailboxes)
 		}
 		if took := p.deposit(laptop, phone, "by notice"); took > 3*time.Second {
@@ -235,7 +227,7 @@ func TestLyingGatewaysCostOnlyTime(t *testing.T) {
 		subtest(t, string(behaviour), func(t *testing.T) {
 			p := newGatewayPool(t, 4, 3, loopback)
 			laptop, phone, conns := p.watching()
-			held := conns.held(p.edition.Relays)
+			held := p.ranked(phone, wire.Relay)[:2]
 			p.lie(behaviour, held[0])
 			if took := p.deposit(laptop, phone, "one lies"); took > 3*time.Second {
 				t.Errorf("beside an honest gateway, a deposit took %v", took)
@@ -259,7 +251,7 @@ func TestADeviceMovesToAnotherGatewayWhenItsRelaysStop(t *testing.T) {
 		p := newGatewayPool(t, 4, 3, loopback)
 		laptop, phone, conns := p.watching()
 		before, _ := conns.to(p.edition.Mailboxes)
-		p.stop(conns.held(p.edition.Relays))
+		p.stop(p.ranked(phone, wire.Relay)[:2])
 		time.Sleep(time.Minute)
 		if made, _ := conns.to(p.edition.Mailboxes); made != before {
 			t.Errorf("it dialled mailboxes %d times", made-before)

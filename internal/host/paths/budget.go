@@ -1,6 +1,9 @@
 package paths
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// TurnGap is the longest between two of a device's redials, however many of its servers are down.
@@ -16,6 +19,7 @@ const (
 // kernel repeats an unanswered SYN every second. It reads no clock, so the simulator runs it too.
 type Budget struct {
 	booked       time.Time     // the turns handed out last until then
+	vacant       []time.Time   // those of them that have been given back
 	patientUntil time.Time     // of the one redial that may wait long
 	answerTook   time.Duration // for the latest connection to be made or refused
 	outageEnded  time.Time
@@ -24,12 +28,23 @@ type Budget struct {
 // Turn books the next turn for a redial that is due, and returns its time. No path is left
 // undialled for longer than the promise of 30 seconds allows, counted from since.
 func (b *Budget) Turn(now, since time.Time, upTo func(time.Duration) time.Duration) time.Time {
+	if b.vacant = slices.DeleteFunc(b.vacant, now.After); len(b.vacant) > 0 && !b.vacant[0].After(since.Add(MaxBackoff)) {
+		turn := b.vacant[0]
+		b.vacant = b.vacant[1:]
+		return turn
+	}
 	turn := latest(now, b.booked.Add(-(quickTurns-1)*TurnGap))
 	if last := since.Add(MaxBackoff); turn.After(last) {
 		return latest(now, last)
 	}
 	b.booked = latest(now, b.booked).Add(TurnGap - upTo(TurnGap/4))
 	return turn
+}
+
+// GiveBack frees the turn of a path that is no longer wanted. Several in a row would otherwise leave the device deaf to an outage's end.
+func (b *Budget) GiveBack(turn time.Time) {
+	b.vacant = append(b.vacant, turn)
+	slices.SortFunc(b.vacant, time.Time.Compare)
 }
 
 // ConnectWithin returns how long a dial that begins now may take to reach its server's machine.
@@ -64,7 +79,7 @@ func (b *Budget) EndsOutage(now time.Time) bool {
 }
 
 // Renew forgets the turns that are booked, since every path is about to be dialled afresh.
-func (b *Budget) Renew() { b.booked, b.patientUntil = time.Time{}, time.Time{} }
+func (b *Budget) Renew() { b.booked, b.vacant, b.patientUntil = time.Time{}, nil, time.Time{} }
 
 func latest(a, b time.Time) time.Time {
 	if a.After(b) {

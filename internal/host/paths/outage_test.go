@@ -112,3 +112,18 @@ func TestADialKeepsItsPlaceInAServersQueue(t *testing.T) {
 		}
 	})
 }
+
+func TestPathsThatAreGivenUpLeaveNoGapInTheRedials(t *testing.T) {
+	var b Budget
+	now, none := time.Now(), func(time.Duration) time.Duration { return 0 }
+	var turns []time.Time
+	for range 11 {
+		turns = append(turns, b.Turn(now, now, none))
+	}
+	for _, turn := range turns[4:] {
+		b.GiveBack(turn)
+	}
+	if next := b.Turn(now, now, none); next.Sub(turns[3]) > TurnGap {
+		t.Errorf("no server is dialled for %v", next.Sub(turns[3]))
+	}
+}

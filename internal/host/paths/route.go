@@ -105,7 +105,7 @@ func (r *route) run(ctx context.Context) {
 		// A dial that timed out has done its waiting, so the delay counts from its start.
 		asked := RetryAfter(err)
 		if cutShort := r.wait(ctx, asked, since.Add(min(delay, MaxBackoff-asked))); !cutShort {
-			r.wait(ctx, 0, r.turn(since.Add(asked)))
+			r.awaitTurn(ctx, since.Add(asked))
 		}
 	}
 }
@@ -169,11 +169,17 @@ func (r *route) failed(err error) time.Duration {
 	return r.retry.Next(Failure{time.Now(), spare, errors.Is(err, errDropped)}, upTo)
 }
 
-// turn books the route's next dial in the device's budget.
-func (r *route) turn(since time.Time) time.Time {
-	r.m.mu.Lock()
-	defer r.m.mu.Unlock()
-	return r.m.budget.Turn(time.Now(), since, upTo)
+// awaitTurn books the route's next dial in the device's budget, and waits for that.
+func (r *route) awaitTurn(ctx context.Context, since time.Time) {
+	m := r.m
+	m.mu.Lock()
+	turn := m.budget.Turn(time.Now(), since, upTo)
+	m.mu.Unlock()
+	if r.wait(ctx, 0, turn); ctx.Err() != nil {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.budget.GiveBack(turn)
+	}
 }
 
 // wait sleeps for what the server asked, and then until the next dial is due, unless the route is hurried or ended.

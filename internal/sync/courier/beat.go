@@ -41,6 +41,7 @@ func (c *Courier) beat() {
 	c.beatAt, c.nextBeat, c.beaten = c.now, c.now+askEvery-(c.now-c.phase)%askEvery, true
 	c.due(c.nextBeat)
 	c.spread()
+	c.dialBackups()
 	for _, l := range c.lines {
 		if l.lease != nil && c.now-l.heardAt > freshFor {
 			l.askBy(c.now + gather) // Its own token may be about to come.

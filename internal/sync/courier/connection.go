@@ -351,7 +351,7 @@ func (c *Courier) worthTesting(l *line) bool {
 
 // testIfIdle tries for a lease, to take the place of a connection.
 func (c *Courier) testIfIdle(l *line) {
-	if l.flight == nil && c.isIdle(l) {
+	if l.flight == nil && c.isIdle(l) && !c.backsUp(l) {
 		c.test(l)
 	}
 }

@@ -75,13 +75,24 @@ func (c *Courier) keepsAsking(l *line) bool {
 	return c.overloaded(l) && c.now-l.heardAt < datagram.LeaseLife
 }
 
+// othersAnswer reports whether a datagram has come since a line fell silent, by the same kind of way.
+func (c *Courier) othersAnswer(l *line) bool {
+	if l.indirect {
+		return c.forwardedAt >= l.since
+	}
+	return c.heardAt >= l.since
+}
+
 // spared returns how long a silent server is not dialled, because it is more likely overloaded than out of reach.
-// Unless the server has said so itself, no wait that is longer than dialBusyAfter ends later than an ask would be due, which keeps the promise.
+// Unless the server has said so itself, and others answer, no wait that is longer than dialBusyAfter ends later than an ask would be due, which keeps the promise.
 func (c *Courier) spared(l *line) (wait time.Duration) {
 	if l.bringsEdit() { // The owner waits for that.
 		return 0
 	}
 	if c.now < l.shedUntil && c.onlyHedges(l) {
+		if l.up && !c.othersAnswer(l) { // The network may have begun to drop datagrams, and hidden news since the last answer.
+			return min(l.shedUntil, l.heardAt+askEvery) - l.since
+		}
 		return l.shedUntil - l.since
 	}
 	if small := l.request == nil || isCheckIn(l.request) && l.flight != nil && l.flight.size < datagram.MaxSize; l.up && small {

@@ -1,11 +1,9 @@
 package courier
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/proto/wire"
 )
 
@@ -171,10 +169,14 @@ func TestAFilteredMailboxIsReadBeforeARoundGivesItUp(t *testing.T) {
 	}
 }
 
-// turnedAway returns a device whose ask has been lost, and whose dial has then been shed.
+// turnedAway returns a device whose ask has been lost, and whose dial has then been shed. Another server answers.
 func turnedAway(t *testing.T) (*rig, *server) {
-	r, s := awake(t)
-	r.lose, s.sheds = loseAll, true
+	r := newRig(t, 2, 0)
+	r.start(0)
+	r.current(trip)
+	r.pass(2 * time.Second)
+	s := r.servers[0]
+	s.deaf, s.sheds = true, true
 	r.pass(askEvery + time.Second)
 	r.expectDials(1)
 	return r, s
@@ -183,7 +185,7 @@ func turnedAway(t *testing.T) (*rig, *server) {
 func TestADialThatIsShedLeavesThePathUp(t *testing.T) {
 	r, s := turnedAway(t)
 	r.pass(shedFor / 2)
-	r.lose = nil
+	s.deaf = false
 	r.pass(time.Minute)
 	r.expect(s.downs == 0 && len(s.answers) == 1, "it went down %d times, and was read %d", s.downs, len(s.answers))
 	r.expectDials(1)
@@ -215,26 +217,20 @@ func TestWhatTheOwnerWaitsForIsNotShed(t *testing.T) {
 }
 
 func TestAnOverloadedServerIsAskedAndNotPinged(t *testing.T) {
-	r, _ := turnedAway(t)
-	r.lose = nil
+	r, s := turnedAway(t)
+	s.deaf = false
 	r.pass(askEvery / 2)
-	r.lose, r.requests = loseNth(true, 1, 2, 3), 0
+	s.misses, r.requests = 3, 0
 	r.pass(askEvery)
 	r.expect(r.requests == 0 && r.lines[0].since == 0, "it took %d requests, or was never heard", r.requests)
 }
 
 func TestAShedDialDoesNotStretchThePromise(t *testing.T) {
-	blockDatagrams := func(sheds bool) error {
+	for _, sheds := range []bool{false, true} {
 		r, s := awake(t)
 		r.lose, s.sheds = loseAll, sheds
 		s.counter++
-		if took := r.current(2 * promise); took > promise {
-			return fmt.Errorf("the news was read after %v", took)
-		}
-		return nil
+		took := r.current(2 * promise)
+		r.expect(took <= promise, "with dials shed: %v, the news was read after %v", sheds, took)
 	}
-	if err := blockDatagrams(false); err != nil {
-		t.Fatalf("with no dial shed: %v", err)
-	}
-	knownbug.Shows(t, "a-shed-dial-makes-an-edit-late", blockDatagrams(true))
 }

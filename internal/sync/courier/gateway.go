@@ -16,8 +16,8 @@ import (
 const (
 	// hopGuess is taken for the round trip from a gateway to a server, until one has been timed.
 	hopGuess = 100 * time.Millisecond
-	// A gateway that is being dialled is waited for this long, before the next is dialled too.
-	gatewayTurn = time.Second
+	// A gateway that is being dialled is waited for between these times, before the others are dialled too.
+	shortestGatewayTurn, gatewayTurn = 250 * time.Millisecond, time.Second
 	// One whose dial has failed, or whose connection has ended, is not dialled for the lines' sake within gatewayRest.
 	gatewayRest = 30 * time.Second
 )
@@ -41,6 +41,7 @@ type detour struct {
 	shunned  uint8 // a bit for the rank of each that has left it unanswered
 	probe    *datagram.Probe
 	probedAt time.Duration
+	backupAt time.Duration // when it was last dialled as a backup
 }
 
 // gate is what the line of a gateway knows.
@@ -117,7 +118,7 @@ func (c *Courier) bitOf(carrier *line) uint8 {
 
 // carriers returns a connection to each gateway that has one and is not among the shunned. Those that are held anyway come first.
 func (c *Courier) carriers(shunned uint8) (ready []*line) {
-	for _, use := range []Use{Hold, Gateway} {
+	for _, use := range []Use{Hold, Watch, Gateway} {
 		for rank, g := range c.gateways {
 			i := slices.IndexFunc(c.lines, func(l *line) bool { return l.Use == use && l.conn >= opening && l.open && l.leadsTo(g) })
 			if i >= 0 && shunned>>rank&1 == 0 {
@@ -207,29 +208,43 @@ func (c *Courier) awaitCarrier(l *line, coming bool) {
 	}
 }
 
-// callGateway reports whether a gateway that a line does not shun is being dialled. If none has been for less than its turn, it has the next dialled.
+// callGateway reports whether a gateway that a line does not shun is being dialled. If none has been for less than its turn, it has the others dialled.
 func (c *Courier) callGateway(l *line) (coming bool) {
-	var next *line
+	var others []*line
 	for rank, g := range c.gateways {
 		if l.shunned>>rank&1 != 0 || c.now < g.restUntil {
 			continue
 		}
 		i := slices.IndexFunc(c.lines, func(o *line) bool { return o.leadsTo(g) && (o.Use == Hold || o == g && g.isCalled(c.now)) })
-		if i < 0 && next == nil {
-			next = g
-		} else if i >= 0 {
-			if c.lines[i] == g {
-				g.neededAt = c.now
-			}
-			if coming = true; c.lines[i].conn == none || !c.due(c.lines[i].dialledAt+gatewayTurn) {
-				return true
-			}
+		if i < 0 {
+			others = append(others, g)
+			continue
+		}
+		if c.lines[i] == g {
+			g.neededAt = c.now
+		}
+		if coming = true; c.lines[i].conn == none || !c.due(c.lines[i].dialledAt+c.lines[i].turn()) {
+			return true
 		}
 	}
-	if next != nil {
-		next.neededAt = c.now
+	for _, g := range others {
+		if g.neededAt = c.now; !coming { // None has been late yet, so one is enough.
+			return true
+		}
 	}
-	return coming || next != nil
+	return coming
+}
+
+// turn is how long a gateway's dial is waited for. A machine that has taken the connection is more likely busy than dead.
+func (l *line) turn() time.Duration {
+	if l.pass == nil {
+		return gatewayTurn
+	}
+	wait := max(2*l.pass.Trip+slack, shortestGatewayTurn)
+	if l.reached {
+		wait *= 2
+	}
+	return min(wait, gatewayTurn)
 }
 
 func (g *line) isCalled(now time.Duration) bool {
@@ -291,6 +306,21 @@ func (c *Courier) spread() {
 				l.via = other
 				return
 			}
+		}
+	}
+}
+
+// backsUp reports whether a line is to a gateway, while others depend on those. Such a line keeps a connection of its own.
+// A lease would be lost with the relay that carries it, and no peer could reach the device until its next ask.
+func (c *Courier) backsUp(l *line) bool {
+	return c.bitOf(l) != 0 && slices.ContainsFunc(c.lines, func(o *line) bool { return o.indirect && o.Path.Role == wire.Mailbox })
+}
+
+// dialBackups follows a beat. A short visit does without them.
+func (c *Courier) dialBackups() {
+	for _, l := range c.lines {
+		if l.indirect && l.lease != nil && c.now-l.upAt > linger && (l.backupAt < l.upAt || c.now-l.backupAt > retestAfter) && c.backsUp(l) {
+			l.summoned, l.backupAt = true, c.now
 		}
 	}
 }

@@ -58,6 +58,7 @@ type server struct {
 	limit   wire.Limit
 	busy    time.Duration
 	deaf    bool // to datagrams
+	misses  int  // how many more of those it loses
 	sheds   bool // it turns away dials that can wait
 	canWait bool // the latest dial says so
 	conn    int  // counts dials and hang-ups, so that an old connection's events are dropped
@@ -295,6 +296,10 @@ func (r *rig) drive(s *server, a Action) {
 	switch from := r.from; a.Verb {
 	case Transmit:
 		r.carry(true, a.Datagram, func(b []byte) {
+			if s.misses > 0 {
+				s.misses--
+				return
+			}
 			var request booth.Request
 			if s.deaf || !s.Take(r.wall(), booth.Addr{Remote: from}, b, &request) || request.Answered {
 				return

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// step is the longest that one path holds up the next.
-	step = 3 * time.Second
+	// step is the longest that one path holds up the next. While answers are prompt, one that takes quickStep is probably dead.
+	step, quickStep = 3 * time.Second, 600 * time.Millisecond
 	// In a crowd the first relay is judged from when it opens, but not before peers can have redialled, nor much later.
 	earliestJudged, latestJudged = time.Second, 4 * time.Second
 	// A letter then takes half a wait for an answer to cross it, within these bounds.
@@ -111,7 +111,10 @@ func (r *Ramp) stepAt(f Facts) time.Duration {
 	if f.Mustering && f.Crowded {
 		return max(r.openedAt+step, r.afterHops(2, f))
 	}
-	return r.openedAt + step
+	if f.Crowded || f.Slow || f.Fetching {
+		return r.openedAt + step
+	}
+	return r.openedAt + quickStep
 }
 
 // doubtsFirstRelay reports whether that may be a liar, so that the second should not wait behind the mailboxes.
@@ -133,5 +136,5 @@ func (r *Ramp) Deadlines(patience time.Duration) []time.Duration {
 		return nil
 	}
 	f := Facts{Patience: patience}
-	return []time.Duration{r.openedAt + step, r.afterHops(1, f), r.afterHops(2, f), r.afterHops(3, f), r.began + cheapAfter, r.began + shortestRest, r.restUntil}
+	return []time.Duration{r.openedAt + quickStep, r.openedAt + step, r.afterHops(1, f), r.afterHops(2, f), r.afterHops(3, f), r.began + cheapAfter, r.began + shortestRest, r.restUntil}
 }

@@ -49,6 +49,8 @@ func TestWhoseTurnItIs(t *testing.T) {
 		{"also in a crowd", "r m r m", crowd(alone, 0), "R* m r m"},
 		{"the next waits for it", "R* m r m", alone, "R* m r m"},
 		{"but not for long", "R* m r m", Facts{Now: step}, "R* M* r m"},
+		{"and less while answers are prompt", "R* m r m", Facts{Now: quickStep}, "R* M* r m"},
+		{"than while they are slow", "R* m r m", Facts{Now: step - 1, Slow: true}, "R* m r m"},
 		{"and for a transfer", "R m r m", Facts{Fetching: true}, "R m r m"},
 		{"with no crowd a muster holds up no mailbox", "R m r m", meeting, "R M* r m"},
 		{"a relay brings nobody", "R m r m", lonely, "R m R* m"},

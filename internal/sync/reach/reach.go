@@ -63,7 +63,7 @@ type Facts struct {
 	Pos   uint64
 	Peers []Peer
 
-	// NoOuter says that the list has no more than six mailboxes. Working is how many of the first six are not failing.
+	// NoOuter says that the list has no more than six mailboxes. Working is how many of the first six are not failing, or none if all are silent.
 	NoOuter bool
 	Working int
 	// Online says that some server works, and Crowded that those which fail are probably only overloaded.

@@ -47,9 +47,13 @@ func (cl *calling) replyBy(p *peer.Peer) time.Duration {
 }
 
 // timeReply learns from an echo how long a peer takes to answer.
-func (cl *calling) timeReply(p *peer.Peer) {
+func (cl *calling) timeReply(p *peer.Peer, purpose format.Purpose) {
 	s := cl.s
-	if took := s.replica.Since(p.Known.Heard); p.EchoedAt == s.clock.Now && took < 2*tuning.MaxPatience && (p.AskedAt != 0 || p.Presence == peer.Away) {
+	took := s.replica.Since(p.Known.Heard)
+	if purpose == format.Ask && p.CalledAt != 0 {
+		took = min(took, s.clock.Now-p.CalledAt) // A call has no statement, so the greeting that answers it echoes an older one.
+	}
+	if p.EchoedAt == s.clock.Now && took < 2*tuning.MaxPatience && (p.AskedAt != 0 || p.Presence == peer.Away) {
 		if p.Presence == peer.Away {
 			s.links.NoteLate(took)
 		}
@@ -66,7 +70,7 @@ func (cl *calling) replied(p *peer.Peer, m peer.Delivery) {
 	// Nor is a greeting that has crossed a push the answer to anything.
 	uncalled := (p.Presence == peer.Away || p.Known.Echoed < s.speaker.pushedCounter) && m.Purpose == format.Ask && !s.clock.Within(p.CalledAt, cl.recallWait())
 	if !uncalled && !p.ShowsRestart(m) {
-		cl.timeReply(p)
+		cl.timeReply(p, m.Purpose)
 	}
 	s.speaker.ackedAt = s.clock.Now
 	s.peers.NoteFull(p, m)

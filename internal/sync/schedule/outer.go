@@ -21,18 +21,23 @@ func (dl *dialler) visitOuter(calm bool) bool {
 		dl.outer, dl.outerAt = reach.Visitor{}, 0
 		return false
 	}
-	if s.atlas == nil {
+	online := s.links.Any(func(l *link.Link) bool { return l.Role != wire.Direct && l.Works() })
+	// A handshake that ends an outage begins a round. That must not end the visit before the welcome, which has the usual servers dialled.
+	if s.atlas == nil || !online && s.links.Any(func(l *link.Link) bool { return l.Outer && l.Open && !l.Leased && !l.Welcomed }) {
 		return false
 	}
 	// After an outage everybody returns at once, and peers may take long to show.
 	crowded := s.links.Crowded() || s.clock.Within(s.round.reopenedAt, tuning.CallSilent)
 	f := reach.Facts{Calm: calm, Crowded: crowded, NoOuter: !s.atlas.HasOuter(), Working: s.atlas.Working(func(route int) bool { return dl.health(dl.routed[route]).Failing })}
+	if online && !crowded && s.clock.Passed(dl.muteAt()) {
+		f.Working = 0
+	}
 	pressing := dl.outer.Need() != reach.None || (s.round.hurry || f.Working < reach.Enough) && !f.NoOuter
 	if !pressing && (!calm || !s.round.hurry && !s.clock.Throttle(&dl.outerAt, time.Minute)) {
 		return false
 	}
 	f.Now, f.RoundAt, f.Wall, f.Pos = s.clock.Now, s.round.roundAt, s.clock.Wall, s.replica.Position()
-	f.Online = s.links.Any(func(l *link.Link) bool { return l.Role != wire.Direct && l.Works() })
+	f.Online = online
 	f.Busy, f.Hurry = s.round.busy(), s.round.hurry && !s.allAnswered()
 	f.Unfound = f.Hurry && !s.peers.Any(s.answered) && s.peers.Any(func(p *peer.Peer) bool { return !s.excused(p) && !s.foundSince(f.RoundAt, p) })
 	stored := reach.Memory(s.replica.Boxes.OuterVisits())
@@ -49,6 +54,22 @@ func (dl *dialler) visitOuter(calm bool) bool {
 		s.links.ReviewBoxes(0)
 	}
 	return begun
+}
+
+// muteAt is when a round that lacks a peer stops waiting for the first six, if none of them has made a sound. A dial that hangs takes seconds to fail.
+func (dl *dialler) muteAt() (at time.Duration) {
+	s := dl.s
+	if !dl.standingBy || s.atlas == nil || s.allAnswered() || s.links.Narrow() {
+		return 0
+	}
+	for _, route := range s.atlas.Current() {
+		l := dl.routed[route]
+		if l.Welcomed || l.Open && !l.Leased || !l.Wanted {
+			return 0
+		}
+		at = max(at, l.Since+dl.hedgeWait(tuning.HedgeAfter/2))
+	}
+	return at
 }
 
 func (dl *dialler) outerFacts(p *peer.Peer, sent uint64) reach.Peer {

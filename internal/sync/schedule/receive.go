@@ -364,7 +364,7 @@ func (s *Scheduler) takeToken(from link.Contact, data []byte) {
 		s.calls.takeCall(p, from, t)
 	case exchange.UpToDate:
 		if s.x.TakeUpToDate(t) {
-			s.calls.timeReply(p)
+			s.calls.timeReply(p, format.Tell)
 			s.calls.spoke(p, from)
 			s.out.StatusChanged = true
 		}

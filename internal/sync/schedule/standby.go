@@ -40,7 +40,12 @@ func (dl *dialler) hedgeAt() time.Duration {
 	if !s.links.Any(func(l *link.Link) bool { return l.Box != nil && (l.Welcomed || !l.Leased) }) {
 		wait /= 2 // None has made a sound.
 	}
-	return s.round.roundAt + max(wait, time.Duration(tuning.HedgeTrips)*s.links.Own.PeerDistance()/2)
+	return s.round.roundAt + dl.hedgeWait(wait)
+}
+
+// hedgeWait is how long some servers have before others are asked too.
+func (dl *dialler) hedgeWait(least time.Duration) time.Duration {
+	return max(least, time.Duration(tuning.HedgeTrips)*dl.s.links.Own.PeerDistance()/2)
 }
 
 // startStandby opens the further ranks, unless that would add to a crowd and the device will stay. It reports whether it has done so just now.

@@ -20,6 +20,7 @@ type Network struct {
 	mu        sync.Mutex
 	listeners map[uint16]*listener
 	sockets   map[uint16]*socket
+	sites     sync.Map // of the ports that are hosted at one
 	chosen    uint16
 }
 
@@ -83,14 +84,18 @@ func portOf(addr string) (uint16, error) {
 }
 
 // Dial is that of a net.Dialer, for "tcp" and "udp".
-func (n *Network) Dial(ctx context.Context, network, addr string) (conn net.Conn, err error) {
+func (n *Network) Dial(ctx context.Context, network, addr string) (net.Conn, error) {
+	return n.dialFrom(ctx, nil, network, addr)
+}
+
+func (n *Network) dialFrom(ctx context.Context, from *Site, network, addr string) (conn net.Conn, err error) {
 	port, err := portOf(addr)
 	switch {
 	case err != nil:
 	case network == "udp":
-		conn, err = n.dialSocket(port)
+		conn, err = n.dialSocket(from, port)
 	default:
-		conn, err = n.dialStream(ctx, port)
+		conn, err = n.dialStream(ctx, way{from, n.siteOf(port)}, port)
 	}
 	if err != nil {
 		return nil, &net.OpError{Op: "dial", Net: network, Err: err}

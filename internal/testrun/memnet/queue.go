@@ -3,6 +3,7 @@ package memnet
 import (
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"time"
 )
@@ -16,7 +17,9 @@ type packet struct {
 	from net.Addr
 	conn net.Conn
 	err  error
-	due  time.Time
+	// It takes delay beside the Latency, and so comes at due.
+	delay time.Duration
+	due   time.Time
 }
 
 // queue is what has been sent to one reader.
@@ -67,11 +70,15 @@ func (q *queue) setDeadline(d *deadline, at time.Time) error {
 
 // add needs the lock.
 func (q *queue) add(p packet) {
-	p.due = time.Now().Add(Latency)
-	if last := len(q.packets) - 1; last < 0 || q.packets[last].due.Before(p.due) {
-		time.AfterFunc(Latency, q.wake)
+	p.due = time.Now().Add(Latency + p.delay)
+	at := len(q.packets)
+	for at > 0 && q.packets[at-1].due.After(p.due) {
+		at--
 	}
-	q.packets, q.bytes = append(q.packets, p), q.bytes+len(p.data)
+	if at == 0 || q.packets[at-1].due.Before(p.due) {
+		time.AfterFunc(Latency+p.delay, q.wake)
+	}
+	q.packets, q.bytes = slices.Insert(q.packets, at, p), q.bytes+len(p.data)
 }
 
 // offer adds a packet, unless the queue is full or has no reader.

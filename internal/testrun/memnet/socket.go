@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// socket sends and receives datagrams. None is lost unless its reader is far behind, and none overtakes another.
+// socket sends and receives datagrams. None is lost unless its reader is far behind, or a site is unplugged, and none overtakes another from the same site.
 type socket struct {
 	network *Network
 	addr    netip.AddrPort
@@ -26,8 +26,12 @@ func (n *Network) ListenPacket(_, addr string) (net.PacketConn, error) {
 	return s, nil
 }
 
-func (n *Network) dialSocket(port uint16) (*socket, error) {
-	return n.openSocket(":0", net.UDPAddrFromAddrPort(netip.AddrPortFrom(loopback, port)))
+func (n *Network) dialSocket(from *Site, port uint16) (*socket, error) {
+	s, err := n.openSocket(":0", net.UDPAddrFromAddrPort(netip.AddrPortFrom(loopback, port)))
+	if err == nil && from != nil {
+		n.sites.Store(s.addr.Port(), from)
+	}
+	return s, err
 }
 
 func (n *Network) openSocket(addr string, peer net.Addr) (*socket, error) {
@@ -48,10 +52,13 @@ func (s *socket) WriteTo(b []byte, addr net.Addr) (int, error) {
 	if err != nil {
 		return len(b), nil // lost on the way to another machine
 	}
-	if to := find(s.network, &s.network.sockets, port); to != nil {
-		to.in.offer(packet{data: bytes.Clone(b), from: s.LocalAddr()})
-	} else if s.peer != nil {
-		s.in.offer(packet{err: os.NewSyscallError("read", syscall.ECONNREFUSED)})
+	w := way{s.network.siteOf(s.addr.Port()), s.network.siteOf(port)}
+	switch to := find(s.network, &s.network.sockets, port); {
+	case w.dark():
+	case to != nil:
+		to.in.offer(packet{data: bytes.Clone(b), from: s.LocalAddr(), delay: w.delay()})
+	case s.peer != nil:
+		s.in.offer(packet{err: os.NewSyscallError("read", syscall.ECONNREFUSED), delay: 2 * w.delay()})
 	}
 	return len(b), nil
 }

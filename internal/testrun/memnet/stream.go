@@ -8,8 +8,11 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"time"
+
+	"keystead.example/keystead/internal/host/sleep"
 )
 
 type listener struct {
@@ -42,14 +45,19 @@ func (l *listener) Close() error {
 	return nil
 }
 
-func (n *Network) dialStream(ctx context.Context, port uint16) (net.Conn, error) {
-	if time.Sleep(2 * Latency); ctx.Err() != nil {
+func (n *Network) dialStream(ctx context.Context, w way, port uint16) (net.Conn, error) {
+	for w.dark() {
+		if err := sleep.For(ctx, time.Second); err != nil { // The system repeats its SYN.
+			return nil, err
+		}
+	}
+	if time.Sleep(2 * (Latency + w.delay())); ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
 	if l := find(n, &n.listeners, port); l != nil {
 		up, down, from := newQueue(), newQueue(), net.TCPAddrFromAddrPort(netip.AddrPortFrom(loopback, n.choose()))
-		if l.waiting.offer(packet{conn: &stream{up, down, l.Addr(), from}}) {
-			return &stream{down, up, from, l.Addr()}, nil
+		if broken := new(atomic.Bool); l.waiting.offer(packet{conn: &stream{up, down, l.Addr(), from, w, broken}}) {
+			return &stream{down, up, from, l.Addr(), w, broken}, nil
 		}
 	}
 	return nil, os.NewSyscallError("connect", syscall.ECONNREFUSED)
@@ -59,6 +67,8 @@ func (n *Network) dialStream(ctx context.Context, port uint16) (net.Conn, error)
 type stream struct {
 	in, out       *queue
 	local, remote net.Addr
+	way           way
+	broken        *atomic.Bool // something has been lost, either way
 }
 
 func (s *stream) Read(b []byte) (n int, err error) {
@@ -81,6 +91,9 @@ func (s *stream) Read(b []byte) (n int, err error) {
 
 // Write waits while the reader is far behind.
 func (s *stream) Write(b []byte) (n int, err error) {
+	if s.loses() {
+		return len(b), nil
+	}
 	q := s.out
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -93,17 +106,29 @@ func (s *stream) Write(b []byte) (n int, err error) {
 		case q.unread || len(b) == 0: // The writer learns of the end by reading.
 			return len(b), nil
 		case q.bytes < capacity:
-			q.add(packet{data: bytes.Clone(b)})
+			q.add(packet{data: bytes.Clone(b), delay: s.way.delay()})
 			return len(b), nil
 		}
 	}
 }
 
+// loses reports whether what is sent now is lost. Once the way is open again, that draws a reset.
+func (s *stream) loses() bool {
+	if s.way.dark() {
+		s.broken.Store(true)
+	} else if s.broken.Load() {
+		s.in.offer(packet{err: io.EOF, delay: 2 * s.way.delay()})
+	}
+	return s.broken.Load()
+}
+
 func (s *stream) Close() error {
 	s.in.abandon()
+	lost := s.loses()
 	s.out.change(func() {
-		s.out.unwritten = true
-		s.out.add(packet{err: io.EOF})
+		if s.out.unwritten = true; !lost {
+			s.out.add(packet{err: io.EOF, delay: s.way.delay()})
+		}
 	})
 	return nil
 }
