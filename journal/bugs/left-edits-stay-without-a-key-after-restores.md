@@ -1,16 +1,20 @@
 # Left edits are missing, with the doubt `no-key`, after both devices are put back
 
-State: open
+State: limit
 
 **Found by** the harness of [restores on real programs](../a-slot-is-left-only-when-all-is-kept.md), in one run of 18.
 
 **How it shows.** Two devices are each put back and run `renew --no-sync`, one of them twice. In the end five records that had been left are neither shown nor held on the first device. The second keeps the doubt `no-key` and exits 7, also after the paper key was used on the first.
 
-**Cause.** Not traced. A guess is that the edits are on the second device, and that their key's grant was confirmed and then forgotten by both. That would be the limit of an author and a reader that are both put back. The paper key was not tried on the second device.
+**Cause,** in the simulator; the filed run itself could not be replayed. One device takes new keys, and so a new content key, leaves edits under it and is put back. The other takes new keys before it has read that grant.
+Both private keys to which the grant was sealed are then gone, and only the paper key opens it. That was used on the first device, which was out and did not have the grant yet. A device keeps nothing of the paper key, so the grant came too late.
 
-**What to do.** After a restore, sync, and take no new keys. Keep the folder that has the doubt.
+**What to do.** What the doubt says: `recover --keep-others` on the device that has it. The edits are then held. Nothing in the product was changed.
 
-**No test.**
+**How it was traced.** 1,500 random scripts had two devices take turns, be put back, and mostly take new keys at once. After one use of the paper key on the first device, 53 of them left `no-key` on some device.
+After two more uses on each, none did, and 46 of the 53 had held values. Whether each edit came back was checked in one.
+
+**Test.** The scenario `the-paper-key-opens-an-edit-whose-readers-have-new-keys` holds the safe side: reads warn, and the second use brings the edit back. Filing this as a limit fixes nothing, and it has had no second reader.
 
 ## A later sweep, at 0eb50250
 
@@ -32,7 +36,7 @@ The runs' flags had not been recorded, and a seed names a story only together wi
 Six runs ended with a loss, on the seeds 59516, 61056, 61112 and 61216. The harness prints one lost record of each run. For each of those, every device that was paired at the end had had the record, and was then put back to a copy without it.
 In five, both had synced again between getting it and the first restore, which is when an author empties its slots. That is [the limit](../a-slot-is-left-only-when-all-is-kept.md). In the sixth (61216, with new keys) the author did not sync for 7.8 days, so its deposit had expired before both were put back.
 
-That run had the doubt `no-key` for a while, until the two had met. No run ended with it, so that case is still not traced, and nothing was changed for it. A guess: a grant is deposited like any revision until every peer has confirmed it. One that all have confirmed and then forgotten is in no slot, while a later edit under its key is.
+That run had the doubt `no-key` for a while, until the two had met. No run ended with it, so that case was not traced then. A guess, which the trace above did not need: a grant is deposited like any revision until every peer has confirmed it. One that all have confirmed and then forgotten is in no slot, while a later edit under its key is.
 Leaving each edit's grant beside it would mend that, at a kilobyte or more for each deposit. That was not tried.
 
 The three runs with `unopened` were not replayed either, since their seeds were not recorded.
