@@ -30,7 +30,7 @@ func newPorts(network Network, index, of int) ports {
 	return ports{network: network, paths: map[end]*path{}, used: make([]int, len(network.Servers)), next: 1 + index, stride: of}
 }
 
-// assign gives a device its address, and each of its paths a socket.
+// assign gives a device its address, and each of its paths a socket if it has UDP.
 func (ps *ports) assign(d *device) error {
 	if ps.network.Block != 0 {
 		d.addr = netip.AddrFrom4([4]byte{ps.network.Block, 128 | byte(ps.next>>16), byte(ps.next >> 8), byte(ps.next)})
@@ -39,7 +39,7 @@ func (ps *ports) assign(d *device) error {
 	}
 	for i := range d.paths {
 		p := &d.paths[i]
-		if p.server == ideal {
+		if p.server == ideal || d.plan.NoUDP {
 			continue
 		}
 		p.socket = ps.used[p.server]
@@ -62,11 +62,12 @@ func (ps *ports) endOf(p *path) end {
 
 func (ps *ports) send(p *path, datagram []byte) {
 	c := p.device.crowd
-	switch socket, to := ps.sockets[p.socket], ps.endOf(p).Addr; {
-	case !p.passesDatagrams() || c.loses():
-	case c.Distance.Least == 0:
+	if !p.passesDatagrams() || c.loses() {
+		return
+	}
+	if socket, to := ps.sockets[p.socket], ps.endOf(p).Addr; c.Distance.Least == 0 {
 		socket.Send(to, datagram)
-	default:
+	} else {
 		c.far.after(p.trip, func() { socket.Send(to, datagram) })
 	}
 }
