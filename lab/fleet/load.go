@@ -23,7 +23,7 @@ type load struct {
 	DeviceRSS  int             `json:"device_rss"`
 	Work       work            `json:"work"`
 	Light      lightLoad       `json:"light,omitzero"`
-	Storm      []snapshot      `json:"storm,omitempty"` // each second, from just before a storm's first return
+	Storm      []snapshot      `json:"storm,omitempty"` // each second, from shortly before a storm's first return
 
 	lastCPU time.Duration
 }

@@ -20,12 +20,12 @@ type snapshot struct {
 	Counters counters      `json:"counters"`
 }
 
-// readFor bounds the snapshots, which a manifest carries.
-const readFor = 30 * time.Second
+// These bound the snapshots, which a manifest carries.
+const readBefore, readFor = 15 * time.Second, 30 * time.Second
 
 // readMachine takes a snapshot if a storm is on. devices is the processor time of the machine's devices so far.
 func (s *supervisor) readMachine(now, devices time.Duration) {
-	if s.Storm == nil || now < s.Storm.Begins()-time.Second || now > s.Storm.Begins()+s.Storm.Over.D()+readFor {
+	if s.Storm == nil || now < s.Storm.Begins()-readBefore || now > s.Storm.Begins()+s.Storm.Over.D()+readFor {
 		return
 	}
 	c := readCounters()
@@ -95,6 +95,7 @@ func judgeTime(shares []manifest) *report.Time {
 	for i := range shares {
 		m := &shares[i]
 		machine := report.Machine{Index: m.Index, Role: m.role(), Rates: rates(m.Load.Storm, begins, begins+time.Duration(t.UntilMS*float64(time.Millisecond)))}
+		machine.Standing = rates(m.Load.Storm, begins-readBefore, begins-2*time.Second)
 		if timing := m.Load.Light.Phases[light.Current]; timing != nil {
 			machine.Current = new(report.NewSpread(string(light.Current), timing, t.SlowMS))
 			machine.LateMS = m.Load.Light.Late.Bound(0.99)

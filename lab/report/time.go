@@ -1,9 +1,12 @@
 package report
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
+	"strings"
 	"text/tabwriter"
 
 	"keystead.example/keystead/lab/light"
@@ -67,9 +70,11 @@ type Machine struct {
 	Index int    `json:"index"`
 	Role  string `json:"role"`
 	// Rates are for each second. A machine whose servers died has none.
-	Rates   map[Counter]float64 `json:"rates,omitempty"`
-	Current *Spread             `json:"current,omitempty"` // of its light devices
-	LateMS  float64             `json:"late_p99_ms,omitempty"`
+	Rates map[Counter]float64 `json:"rates,omitempty"`
+	// Standing is the same for the seconds before the first return.
+	Standing map[Counter]float64 `json:"standing,omitempty"`
+	Current  *Spread             `json:"current,omitempty"` // of its light devices
+	LateMS   float64             `json:"late_p99_ms,omitempty"`
 }
 
 func (t *Time) summarize(w io.Writer) error {
@@ -88,29 +93,27 @@ func (t *Time) summarize(w io.Writer) error {
 	if err := table.Flush(); err != nil {
 		return err
 	}
-	return t.summarizeMachines(table)
+	return errors.Join(
+		t.summarizeMachines(table, "before the storm", func(m Machine) map[Counter]float64 { return m.Standing }),
+		t.summarizeMachines(table, "of its first "+millis(t.UntilMS), func(m Machine) map[Counter]float64 { return m.Rates }))
 }
 
 // summarizeMachines gives the median and the most of each rate, for each role.
-func (t *Time) summarizeMachines(table *tabwriter.Writer) error {
-	var roles []string
+func (t *Time) summarizeMachines(table *tabwriter.Writer, when string, ratesOf func(Machine) map[Counter]float64) error {
+	byRole := map[string][]map[Counter]float64{}
 	for _, m := range t.Machines {
-		if m.Rates != nil && !slices.Contains(roles, m.Role) {
-			roles = append(roles, m.Role)
+		if rates := ratesOf(m); rates != nil {
+			byRole[m.Role] = append(byRole[m.Role], rates)
 		}
 	}
-	fmt.Fprintf(table, "each second of the first %s: median, most", millis(t.UntilMS))
-	for _, role := range roles {
-		fmt.Fprintf(table, "\t%s", role)
-	}
+	roles := slices.Sorted(maps.Keys(byRole))
+	fmt.Fprintf(table, "each second %s: median, most\t%s", when, strings.Join(roles, "\t"))
 	for _, c := range []Counter{Own, User, Kernel, Packets, Disk, Stolen, Idle, DatagramsIn, DatagramsOut, Dropped, SegmentsIn, SegmentsOut, Resent} {
 		fmt.Fprintf(table, "\n%s", c)
 		for _, role := range roles {
 			var all []float64
-			for _, m := range t.Machines {
-				if m.Rates != nil && m.Role == role {
-					all = append(all, m.Rates[c])
-				}
+			for _, rates := range byRole[role] {
+				all = append(all, rates[c])
 			}
 			slices.Sort(all)
 			fmt.Fprintf(table, "\t%.2f, %.2f", all[len(all)/2], all[len(all)-1])
