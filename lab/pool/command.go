@@ -70,6 +70,7 @@ func Command() *cobra.Command {
 		}
 		return Run(cmd.Context(), *c, cmd.OutOrStdout())
 	}
+	cmd.AddCommand(loadCommand())
 	return cmd
 }
 
@@ -87,9 +88,13 @@ type run struct {
 	violations int
 }
 
+func newRun(c Config, out io.Writer) *run {
+	return &run{Config: c, out: out, began: time.Now(), figures: map[string][]time.Duration{}}
+}
+
 // Run prints what happens, and fails if a promise was broken.
 func Run(ctx context.Context, c Config, out io.Writer) error {
-	r := &run{Config: c, out: out, began: time.Now(), figures: map[string][]time.Duration{}}
+	r := newRun(c, out)
 	v := &volunteers{run: r, random: rand.New(rand.NewPCG(c.Seed, 0))}
 	var watching sync.WaitGroup
 	defer watching.Wait()

@@ -50,7 +50,7 @@ type program struct {
 
 func (p program) start(today int64) (_ *child.Process, address string, err error) {
 	p.Today = today
-	process, err := Role.Start(p, "GOMAXPROCS=2")
+	process, err := Role.Start(p, "GOMAXPROCS=1")
 	if err == nil && process.Receive(&address) != nil {
 		process.Kill()
 		return nil, "", fmt.Errorf("the program in %s did not start: %w", p.Dir, process.Wait())
@@ -79,7 +79,7 @@ func runProgram(parent *child.Pipe) error {
 	ready := func(address string) { _ = parent.Send(address) }
 	if p.Role == 0 {
 		return servercmd.RunPool(ctx, servercmd.PoolOptions{
-			Dir: p.Dir, Listen: p.Listen, ProbeEvery: p.ProbeEvery, AllowPrivate: true, Logger: logger, Ready: ready, Now: c.now,
+			Dir: p.Dir, Listen: p.Listen, ProbeEvery: p.ProbeEvery, MetricsListen: ownAddress(), AllowPrivate: true, Logger: logger, Ready: ready, Now: c.now,
 		})
 	}
 	o := servercmd.Options{

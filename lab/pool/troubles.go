@@ -79,10 +79,11 @@ func (v *volunteers) live(ctx context.Context) error {
 		if v.keeper != nil {
 			v.keeperUp += time.Since(last)
 		}
-		for last = time.Now(); len(events) > 0 && events[0].at <= time.Since(began); events = events[1:] {
+		if last = time.Now(); len(events) > 0 && events[0].at <= time.Since(began) {
 			if err := events[0].do(); err != nil {
 				return err
 			}
+			events = events[1:]
 		}
 		for _, s := range v.servers {
 			if err := v.follow(s); err != nil {

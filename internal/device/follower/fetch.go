@@ -20,10 +20,12 @@ const (
 	headStart = 1500 * time.Millisecond
 	// witnesses is how many servers must know of no later edition, if the publisher does not answer. One alone may be behind, or lie.
 	witnesses = 3
+	// freshPerRefresh makes an edition fresh for ten minutes at a pool's default pace, which is twice a server's wait.
+	freshPerRefresh = 6
 )
 
 // fetch asks some servers and the publisher, and takes each edition as it comes. The error is the publisher's, unless a server has stood in.
-func (f *Follower) fetch(ctx context.Context, fetch editions.Fetch, servers []wire.Server) (validator string, err error) {
+func (f *Follower) fetch(ctx context.Context, fetch editions.Fetch, servers []wire.Server, stranded bool) (validator string, err error) {
 	var later *serverlist.List
 	var answered int
 	first, stop := context.WithCancel(ctx)
@@ -36,7 +38,9 @@ func (f *Follower) fetch(ctx context.Context, fetch editions.Fetch, servers []wi
 	select {
 	case <-done:
 		if later != nil {
-			fetch.Validator = later.Tag()
+			if fetch.Validator = later.Tag(); !stranded && isFresh(later, fetch.Began) {
+				return fetch.Validator, nil
+			}
 		}
 	case <-time.After(headStart):
 	}
@@ -50,6 +54,13 @@ func (f *Follower) fetch(ctx context.Context, fetch editions.Fetch, servers []wi
 		f.fromServers(ctx, fetch.Own, servers, witnesses)
 	}
 	return fetch.Validator, nil
+}
+
+// isFresh reports whether a keeper signed an edition so lately that it need not be asked. A large pool changes more often than
+// its servers ask, so it would mostly send the whole list again. A server that lies can hold a vault back only by that margin.
+func isFresh(list *serverlist.List, now int64) bool {
+	age := time.UnixMilli(now).Sub(time.UnixMilli(int64(list.Serial)))
+	return list.HasKeeper() && age.Abs() < list.RefreshEvery()/freshPerRefresh
 }
 
 func (f *Follower) fromServers(ctx context.Context, own *serverlist.List, servers []wire.Server, enough int) (later *serverlist.List, answered int) {

@@ -95,7 +95,7 @@ func (f *Follower) Follow(c *core.Core) {
 			})
 			return
 		}
-		validator, err := f.fetch(ctx, fetch, servers)
+		validator, err := f.fetch(ctx, fetch, servers, stranded)
 		_ = f.device.Do(func(c *core.Core) error {
 			if f.stopFetch, f.fault, f.passing = nil, err, !due; err != nil {
 				f.logger.Warn("cannot get the latest server list", "error", err)

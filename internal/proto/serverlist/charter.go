@@ -109,19 +109,38 @@ func (l *List) verifyCharter() error {
 
 // verifyVouches is done when a list is taken in. It is most of the work of reading one, so it is not done at each start:
 // what is in an act or a store was put there by a device that could set any list.
-func (l *List) verifyVouches() error {
+// Nor is it done again for a vouch that known has, which may be nil.
+func (l *List) verifyVouches(known *List) error {
 	c := l.Charter
 	if c == nil {
 		return nil
 	}
+	checked := map[vouching]bool{}
+	if known != nil && known.Charter != nil {
+		for _, role := range roles {
+			for _, s := range known.Servers(role) {
+				checked[known.vouchingOf(role, s)] = true
+			}
+		}
+	}
 	for _, role := range roles {
 		for _, s := range l.Servers(role) {
-			if vouch := l.Traits(role, s.Key).Vouch; vouch != [64]byte{} && !c.VouchHolds(s, vouch) {
+			if v := l.vouchingOf(role, s); v.vouch != [64]byte{} && !checked[v] && !c.VouchHolds(s, v.vouch) {
 				return fmt.Errorf("the vouch for %s %q is not by an operator %q of the charter", role, s.Addr, s.Operator)
 			}
 		}
 	}
 	return nil
+}
+
+// vouching is all that decides whether a vouch holds.
+type vouching struct {
+	operator, server wire.Key
+	vouch            [64]byte
+}
+
+func (l *List) vouchingOf(role wire.Role, s wire.Server) vouching {
+	return vouching{l.Charter.Operators[s.Operator].Key, s.Key, l.Traits(role, s.Key).Vouch}
 }
 
 func (c *Charter) fields() fields {

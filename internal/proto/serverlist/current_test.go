@@ -115,6 +115,7 @@ func TestAKeeperCannotSayWhatOnlyThePublisherMay(t *testing.T) {
 		"a charter of its own": func(l *List) { l.SignCharter(keeper, publicHalf(keeper), l.Charter.Operators, false) },
 		"a vouch":              func(l *List) { l.SetTraits(wire.Relay, l.Relays[3].Key, Traits{Vouch: Vouch(keeper, l.Relays[3].Key)}) },
 		"another's vouch":      func(l *List) { l.SetTraits(wire.Relay, l.Relays[3].Key, l.Traits(wire.Relay, l.Relays[0].Key)) },
+		"another operator":     func(l *List) { l.Relays[0].Operator = l.Relays[1].Operator },
 		"a serial that would pass for a later charter's": func(l *List) { l.Serial = 1 << serialBits },
 	} {
 		l := pool(5, 5)

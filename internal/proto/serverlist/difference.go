@@ -109,7 +109,8 @@ func (l *List) Apply(answer []byte) (*List, error) {
 		return int(n)
 	}
 	var text []byte
-	for pieces := piecesOf(l.Marshal()); ok && len(steps) > 0 && len(text) <= MaxSize; {
+	own := l.Marshal()
+	for pieces := piecesOf(own); ok && len(steps) > 0 && len(text) <= MaxSize; {
 		first := number(len(pieces))
 		for _, piece := range pieces[first:][:number(len(pieces)-first)] {
 			text = append(text, piece...)
@@ -122,6 +123,9 @@ func (l *List) Apply(answer []byte) (*List, error) {
 	}
 	if !ok {
 		return nil, errDifference
+	}
+	if bytes.Equal(text, own) {
+		return l, nil
 	}
 	return ParseEdition(text)
 }

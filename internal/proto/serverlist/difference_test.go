@@ -66,3 +66,24 @@ func BenchmarkAnswer(b *testing.B) {
 		offer.Answer(outline)
 	}
 }
+
+// BenchmarkFollow is a device's work on a server's answer.
+func BenchmarkFollow(b *testing.B) {
+	for _, size := range [][2]int{{300, 40}, {1700, 300}} {
+		old := pool(size[0], size[1])
+		for name, next := range map[string]*List{"changed": churned(old, 10), "same": old} {
+			answer := next.Offer().Answer(old.Outline())
+			b.Run(fmt.Sprint(name, "/", size[0]+size[1]), func(b *testing.B) {
+				for b.Loop() {
+					got, err := old.Apply(answer)
+					if err != nil {
+						b.Fatal(err)
+					}
+					if got.MayFollow(old) == nil && got.MayFollow(old) == nil { // once as it comes, and once as it is stored
+						got.Pack()
+					}
+				}
+			})
+		}
+	}
+}

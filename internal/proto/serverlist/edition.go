@@ -85,7 +85,7 @@ func (l *List) MayFollow(old *List) error {
 	if l.Edition() == old.Edition() && l.Publisher == old.Publisher {
 		return ErrOlder
 	}
-	if err := l.usable(); err != nil {
+	if err := l.usable(old); err != nil {
 		return err
 	}
 	if len(l.staying(l.Relays))+len(l.staying(l.Mailboxes)) == 0 {

@@ -72,7 +72,7 @@ func Parse(data []byte) (*List, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := l.usable(); err != nil {
+	if err := l.usable(nil); err != nil {
 		return nil, fmt.Errorf("server list: %w", err)
 	}
 	return l, nil
@@ -85,10 +85,15 @@ func ParseEdition(data []byte) (*List, error) {
 		return nil, err
 	}
 	// Marshal adds defaults, and spells out what is not UTF-8.
-	if limit := l.sizeLimit(); len(data) > limit/4 && len(l.Marshal()) > limit {
+	limit := l.sizeLimit()
+	if len(data) <= min(limit, maxPacked)/4 {
+		return l, nil
+	}
+	text := l.Marshal()
+	if len(text) > limit {
 		return nil, fmt.Errorf("server list: larger than %d KiB once its defaults are filled in", limit>>10)
 	}
-	if len(data) > maxPacked/4 && l.needsVersion3() && len(l.Pack()) > maxPacked {
+	if len(text) > maxPacked*7/8 && l.needsVersion3() && len(pack(text)) > maxPacked { // Packing never adds an eighth.
 		return nil, fmt.Errorf("server list: larger than %d KiB when compressed", maxPacked>>10)
 	}
 	return l, nil
@@ -102,11 +107,11 @@ func (l *List) sizeLimit() int {
 }
 
 // usable says why a vault must not take a list in. This release has none of the features that one can require.
-func (l *List) usable() error {
+func (l *List) usable(known *List) error {
 	if len(l.Require) > 0 {
 		return fmt.Errorf("it requires %q, which needs a newer keystead", l.Require[0])
 	}
-	return l.verifyVouches()
+	return l.verifyVouches(known)
 }
 
 func parseSigned(data []byte, earlierLimit int) (*List, error) {

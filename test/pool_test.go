@@ -58,3 +58,30 @@ func TestADeviceSendsItsProofToTheKeeperUntilItIsTaken(t *testing.T) {
 		}
 	})
 }
+
+func TestAFreshEditionFromAServerSparesTheKeeper(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		p := newGatewayPool(t, 2, 2, loopback)
+		publisher := p.key
+		p.key = newKey()
+		p.edition.SignCharter(publisher, wire.Key(p.key[ed25519.SeedSize:]), nil, true)
+		p.publish()
+		p.list = p.edition.Marshal()
+		d := p.devices(2)[0]
+		p.sync(d)
+		conns := p.withoutUDP(d)
+		for _, c := range []struct {
+			age   time.Duration
+			asked int
+		}{{0, 0}, {2 * time.Minute, 1}} {
+			p.pass(5 * time.Hour)
+			p.edition.Sign(p.key, d.options.Now().Add(p.edition.Refresh/4-c.age))
+			p.served.Store(new(p.edition.Marshal()))
+			time.Sleep(p.edition.Refresh / 4) // The relays fetch it.
+			p.sync(d)
+			if asked, _ := conns.to([]wire.Server{{Addr: p.site.Listener.Addr().String()}}); asked != c.asked || !p.hasLatest(d) {
+				t.Errorf("with an edition that is %v older, the keeper has been asked %d times; the device has it: %v", c.age, asked, p.hasLatest(d))
+			}
+		}
+	})
+}
