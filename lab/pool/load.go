@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -17,6 +19,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"keystead.example/keystead/internal/host/udpport"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server/pool"
@@ -56,6 +59,7 @@ func loadCommand() *cobra.Command {
 }
 
 func (l *load) measure(ctx context.Context) error {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2)) // Each server has two open files for each thread.
 	defer l.close()
 	defer l.running.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -108,7 +112,7 @@ func (l *load) measure(ctx context.Context) error {
 
 // enrol starts a server, and returns what registers it again. Each time it claims another size, so that the list keeps changing.
 func (l *load) enrol(ctx context.Context, i int) (register func() error, err error) {
-	o := servercmd.Options{Role: wire.Relay, Dir: filepath.Join(l.Dir, fmt.Sprint(i)), Listen: ownAddress(), Key: newKey()}
+	o := servercmd.Options{Role: wire.Relay, Dir: filepath.Join(l.Dir, fmt.Sprint(i)), Listen: ownAddress(), Key: newKey(), OpenPorts: twoSockets}
 	if i%20 < 3 {
 		o.Role = wire.Mailbox
 	}
@@ -132,6 +136,19 @@ func (l *load) enrol(ctx context.Context, i int) (register func() error, err err
 		return err
 	}
 	return register, register()
+}
+
+// twoSockets keeps the servers within one process's open files. Each would otherwise have dozens of sockets for UDP.
+func twoSockets(addr string, _ bool) (net.Listener, udpport.Port, error) {
+	ln, err := net.Listen("tcp", addr)
+	if err != nil {
+		return nil, nil, err
+	}
+	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(ln.Addr().(*net.TCPAddr).AddrPort()))
+	if err != nil {
+		return nil, nil, errors.Join(err, ln.Close())
+	}
+	return ln, udpport.Plain(socket), nil
 }
 
 // every begins requests on time whether or not earlier ones have ended, and counts each from when it was due.
