@@ -25,6 +25,11 @@ Other managers offer to save only what they do not have. That lets a page send a
 The window has each frame open a port to it. The browser names that frame's origin, and a port ends with its document. The frame's word for its path counts only within that origin, where a page can change its path anyway. A sandboxed page has no origin, and gets nothing.
 The native host's code for offers and updates moved to `app/autofill`, and its tests passed with one name changed. The extension's side remembers nothing: a choice names a version, and each fill or save looks the address up again.
 
+## A new password
+
+At first one waited in memory, with the offer to save it. A phone may stop the browser while its owner reads the site's confirming mail, and the site would then have the only copy.
+Writing it into the account's record at once would replace a good password by one that the site may refuse. So it is saved as a draft under `generated/`, which can be filled in, and goes to the trash only when another record has its password. That also removed every special case from `unsaved.js`. A password that a site refused stays there until the owner deletes it.
+
 ## Where the device lives
 
 | Option | Verdict |

@@ -78,3 +78,25 @@ func (b *Browser) RunOffscreen(text, script string) {
 	}
 	b.Fatalf("none of %v is at %q", all, text)
 }
+
+// AddAuthenticator gives the tab one that passes every check of a fingerprint, and has WebAuthn's PRF.
+func (b *Browser) AddAuthenticator() {
+	b.Helper()
+	if b.Kind == Chromium {
+		b.DevTools("WebAuthn.enable", Object{}, nil)
+		b.DevTools("WebAuthn.addVirtualAuthenticator", Object{"options": Object{
+			"protocol": "ctap2", "transport": "internal", "hasResidentKey": true, "hasUserVerification": true, "isUserVerified": true, "hasPrf": true,
+		}}, nil)
+		return
+	}
+	var own struct{ Contexts []Context }
+	must(b.T, b.Call("browsingContext.getTree", Object{"moz:scope": "chrome"}, &own))
+	defer func(tab string) { b.tab = tab }(b.tab)
+	b.tab = own.Contexts[0].ID
+	_, err := b.Text(`() => {
+		Services.prefs.setBoolPref("security.webauth.webauthn_enable_softtoken", true);
+		Services.prefs.setBoolPref("security.webauth.webauthn_enable_usbtoken", false);
+		Cc["@mozilla.org/webauthn/service;1"].getService(Ci.nsIWebAuthnService).addVirtualAuthenticator("ctap2_1", "internal", true, true, true, true);
+	}`)
+	must(b.T, err)
+}

@@ -63,7 +63,7 @@ func TestTheExtension(t *testing.T) {
 		s := &surfer{owner: owner{t, b}, b: b}
 		s.pair(startServers(t, filepath.Join(bin, "keystead-server")))
 		for _, step := range []func(){
-			s.fillALogin, s.fillACode, s.giveStrangersNothing, s.saveANewLogin, s.changeAPassword, s.carryAFile, s.lockOutOfSight, s.stopTheBackground, s.surviveACrash,
+			s.fillALogin, s.fillACode, s.giveStrangersNothing, s.saveANewLogin, s.changeAPassword, s.carryAFile, s.lockOutOfSight, s.stopTheBackground, s.unlockByFingerprint, s.surviveACrash,
 		} {
 			step()
 		}
@@ -239,13 +239,19 @@ func (s *surfer) giveStrangersNothing() {
 		s.Error("a site can load the extension's page")
 	}
 
-	// The bank shows what others have uploaded in a sandbox, where Firefox runs no extension's script.
-	if s.b.Kind == webdriver.Chromium {
-		s.visit(bank + "/upload")
-		s.openChooser("password")
-		s.sees("This page has no login to fill in")
+	// The bank shows what others have uploaded in a sandbox. The toolbar's button opens the chooser for all frames of a tab.
+	for path, shown := range map[string]string{"/login?evil.test": "http://bank.test,http://evil.test", "/upload": ""} {
+		s.showVault()
+		tab := s.until(fmt.Sprintf("return (await (globalThis.browser ?? chrome).tabs.create({ url: %q })).id", bank+path+"#whole"))
+		s.b.Enter(path + "#whole")
+		s.holds(`document.readyState === "complete" && document.querySelector("input")`)
+		s.b.Enter(s.vault)
+		s.until(`await (globalThis.browser ?? chrome).tabs.create({ url: "chooser.html?tab=` + tab + `" })`)
+		s.b.Enter("/chooser.html")
+		s.sees("Your edits are synced")
+		time.Sleep(300 * time.Millisecond) // for a frame that should not be listed
+		s.holds(fmt.Sprintf(`[...document.querySelectorAll("h2")].map(h => h.textContent).sort().join() === %q`, shown))
 		s.leaveChooserBy("Close")
-		s.has(noLogin)
 	}
 
 	// A stranger's frame in the bank's page gets nothing, not even when the page is filled.
@@ -321,6 +327,7 @@ func (s *surfer) changeAPassword() {
 	if s.has("first secret," + made + "," + made); len(made) < 20 {
 		s.Fatalf("it made %q", made)
 	}
+	s.laptopGets("generated/http/bank.test", made)
 	s.tap("send")
 	s.acceptTheOffer()
 	s.press("Update ann")
@@ -380,6 +387,19 @@ func (s *surfer) stopTheBackground() {
 	s.sees("This page is not connected")
 	s.leaveBy(element("button", "Open it again") + ".click()")
 	s.unlock()
+	s.reads("Last", "Last")
+}
+
+func (s *surfer) unlockByFingerprint() {
+	if s.b.AddAuthenticator(); s.b.Kind == webdriver.Firefox { // Its virtual one counts as a security key, and not as part of the device.
+		s.until(`const create = navigator.credentials.create.bind(navigator.credentials);
+			navigator.credentials.create = (options) => (delete options.publicKey.authenticatorSelection.authenticatorAttachment, create(options))`)
+	}
+	s.click("Tools", "Fingerprint or face")
+	s.fill("This device's passphrase", string(passphrase))
+	s.click("Set it up")
+	s.sees("now unlocks this device")
+	s.click("Lock", "Use fingerprint")
 	s.reads("Last", "Last")
 }
 

@@ -1,15 +1,25 @@
 package autofill
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/app/page/origin"
+	"keystead.example/keystead/internal/app/passgen"
 	"keystead.example/keystead/internal/vault/site"
 )
+
+// GeneratedFolder takes each password that is made for a site, before the site can have it. So none is lost if the owner
+// misses the offer to save it, or the browser is stopped first.
+const GeneratedFolder = "generated"
+
+// leastLength is the shortest password that a page's field can ask for.
+const leastLength = 8
 
 var errChanged = errors.New("that login has changed since it was listed, or is not for this site. Choose again")
 
@@ -31,6 +41,8 @@ type Choice struct {
 	HasCode     bool   `json:"has_code"`
 	// Saved says that it has the password that was typed, beyond doubt.
 	Saved bool `json:"saved"`
+	// Draft says that Generate made it, and nothing has been added since.
+	Draft bool `json:"draft"`
 }
 
 // Choices are those for one address.
@@ -45,6 +57,8 @@ type Choices struct {
 type Form struct {
 	Address, Login, Password string
 	Choice                   *Choice
+	// Longest is the most characters that its field for a new password takes, if that is above zero.
+	Longest int
 }
 
 // Filling is what a frame may be given.
@@ -71,7 +85,7 @@ func (c Chooser) List(f Form) (out Choices, err error) {
 		}
 		password := o.Fields["password"]
 		saved := password != "" && password == f.Password && o.Doubt == ""
-		out.List = append(out.List, Choice{o.UUID, o.Record.Path, o.Login(), o.Doubt, o.Side, password != "", o.Code(time.Now()) != "", saved})
+		out.List = append(out.List, Choice{o.UUID, o.Record.Path, o.Login(), o.Doubt, o.Side, password != "", o.Code(time.Now()) != "", saved, o.isDraft()})
 	}
 	out.MayLack = err == nil && len(out.List) == 0 && MayLack(c.Ctx, c.Vault)
 	return out, err
@@ -98,18 +112,61 @@ func (c Chooser) Fill(f Form) (Filling, error) {
 	return Filling{o.Login(), o.Fields["password"], o.Code(time.Now())}, err
 }
 
-// Save puts what was typed in the choice's record, or with no choice in a new one.
-func (c Chooser) Save(f Form) (none ops.None, err error) {
+// Generate returns a new password, once it is saved as a draft.
+func (c Chooser) Generate(f Form) (string, error) {
+	length := passgen.DefaultLength
+	if f.Longest >= leastLength {
+		length = min(length, f.Longest)
+	}
+	password, err := passgen.Password(passgen.Options{Length: length})
+	typed := Typed{f.Address, f.Login, password, GeneratedFolder}
+	if err = cmp.Or(err, typed.Check()); err != nil {
+		return "", err
+	}
+	return password, typed.Save(c.Ctx, c.Vault)
+}
+
+func (o Offer) isDraft() bool {
+	for name := range o.Record.Fields {
+		if name != "url" && name != "username" && name != "password" {
+			return false
+		}
+	}
+	return strings.HasPrefix(o.Record.Path, GeneratedFolder+"/") && o.Doubt == "" && len(o.Record.Attachments) == 0
+}
+
+// Save puts what was typed in the choice's record, or with no choice in a new one. Its draft then goes to the trash.
+func (c Chooser) Save(f Form) (ops.None, error) {
+	err := c.save(f)
+	if err == nil {
+		c.dropDrafts(f)
+	}
+	return ops.None{}, err
+}
+
+func (c Chooser) save(f Form) error {
 	typed := Typed{f.Address, f.Login, f.Password, DefaultFolder}
 	if err := typed.Check(); err != nil {
-		return none, err
+		return err
 	} else if f.Choice == nil {
-		return none, typed.Save(c.Ctx, c.Vault)
+		return typed.Save(c.Ctx, c.Vault)
 	}
 	o, err := c.chosen(f)
 	if err != nil {
-		return none, err
+		return err
 	}
 	given := o.GivenTo(Place{Address: f.Address})
-	return none, given.Update(c.Ctx, c.Vault, typed)
+	return given.Update(c.Ctx, c.Vault, typed)
+}
+
+// dropDrafts deletes a draft only if a record that stays has its password. One that is left does no harm.
+func (c Chooser) dropDrafts(f Form) {
+	offers, _ := c.offers(f)
+	same := slices.DeleteFunc(offers, func(o Offer) bool { return o.Fields["password"] != f.Password || o.Doubt != "" })
+	kept := slices.ContainsFunc(same, func(o Offer) bool { return !o.isDraft() })
+	for _, o := range same {
+		if kept && o.isDraft() {
+			_, _ = ops.DeleteVersion.Call(c.Ctx, c.Vault, o.Record.Version)
+		}
+	}
 }

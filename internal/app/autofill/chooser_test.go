@@ -113,3 +113,23 @@ func TestWhatIsNotTextIsLeftOut(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestAGeneratedPasswordIsInTheVaultUntilAnotherRecordHasIt(t *testing.T) {
+	r := newRig(t)
+	f := Form{Address: bank, Login: "ann", Longest: 16, Choice: r.only(Form{Address: bank})}
+	refused, taken, noted := must(r.Generate(f)), must(r.Generate(f)), must(r.Generate(Form{Address: bank, Longest: 1}))
+	if len(taken) != 16 || len(noted) != 24 {
+		t.Errorf("it made %q and %q", taken, noted)
+	}
+	r.put("generated/bank.example", "notes", "the owner's own")
+	f.Password = taken
+	must(r.Save(f))
+	must(r.Save(Form{Address: bank, Login: "bob", Password: noted}))
+	for path, want := range map[string]string{
+		"Bank": taken, "generated/bank.example/ann": refused, "generated/bank.example/ann (2)": "", "generated/bank.example": noted,
+	} {
+		if got, _ := r.vault.Get(path); got.Fields["password"] != want {
+			t.Errorf("%s has %v", path, got.Fields)
+		}
+	}
+}

@@ -58,11 +58,12 @@ func New(built fs.FS, family Family) (Files, error) {
 			files[entry.Name()], _ = layer.ReadFile("web/" + entry.Name())
 		}
 	}
+	files["controls.css"] = append(files["controls.css"], "/* Chromium gives an extension's body a font of its own. */\nbody {\n  font: inherit;\n}\n"...)
 	var failures []error
 	add := func(name string) func([]byte, error) {
 		return func(data []byte, err error) { files[name], failures = data, append(failures, err) }
 	}
-	for _, borrowed := range []string{"scan.js", "icon.png"} {
+	for _, borrowed := range []string{"scan.js", "fingerprint.js", "icon.png"} {
 		add(borrowed)(webapp.Files.ReadFile("web/" + borrowed))
 	}
 	add(webapp.Loader)(fs.ReadFile(built, webapp.Loader))

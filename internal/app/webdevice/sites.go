@@ -12,6 +12,7 @@ func (d *Device) offerSites() {
 	chooser := autofill.Chooser{Ctx: d.ctx, Vault: d}
 	offerForForm(d, "site-logins", chooser.List)
 	offerForForm(d, "site-fill", chooser.Fill)
+	offerForForm(d, "site-generate", chooser.Generate)
 	offerForForm(d, "site-save", chooser.Save)
 }
 

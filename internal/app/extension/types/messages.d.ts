@@ -3,15 +3,15 @@
 /** A login as a form has it. The address is the frame's own word, and counts only at the origin that the browser names. */
 type Typed = { address: string; login: string; password: string };
 /** One that waits for the owner to save it. With no password, it is the first step of a sign-in. */
-type Unsaved = Typed & { id: string; tab: number; at: number; generated: boolean; quiet: boolean };
+type Unsaved = Typed & { id: string; tab: number; at: number; quiet: boolean };
 
 /** All that a site's frame can ask of opener.js. No answer depends on the vault. */
 type FromSite = { ask: "fill" | "save" | "not-now" | "is-offered" } | { ask: "note"; typed: Typed };
-type FromOwnPage = { ask: "start" } | { ask: "unsaved"; tab: number } | { ask: "drop"; id: string } | { ask: "keep"; tab: number; typed: Typed };
+type FromOwnPage = { ask: "start" } | { ask: "unsaved"; tab: number } | { ask: "drop"; id: string };
 type ToSite = { callBack: string } | { offered: boolean };
 
 /** Between a frame and the chooser. */
-type Wants = { address: string; login: boolean; password: boolean; code: boolean; typedLogin: string };
+type Wants = { address: string; login: boolean; password: boolean; code: boolean; typedLogin: string; longest: number };
 type Values = { login?: string; password?: string; code?: string; generated?: string };
 type FromFrame = { wants: Wants } | { filled: boolean };
 
@@ -20,11 +20,22 @@ type ToKeeper = { id: number; action: string; line: string } | { id: number; pie
 type FromKeeper = { id: number; part: string; isFile: boolean } | { id: number; whole: boolean };
 
 /** Package autofill explains these. */
-type Choice = { uuid: string; path: string; login: string; doubt: string; side: string; has_password: boolean; has_code: boolean; saved: boolean };
-type SiteForm = Partial<Typed> & { address: string; choice?: Choice };
+type Choice = {
+  uuid: string;
+  path: string;
+  login: string;
+  doubt: string;
+  side: string;
+  has_password: boolean;
+  has_code: boolean;
+  saved: boolean;
+  draft: boolean;
+};
+type SiteForm = Partial<Typed> & { address: string; choice?: Choice; longest?: number };
 
 interface Actions {
   "site-logins": [SiteForm, { list: List<Choice>; may_lack: boolean; left_out: boolean }];
   "site-fill": [SiteForm, { login: string; password: string; code: string }];
+  "site-generate": [SiteForm, string];
   "site-save": [SiteForm, Nothing];
 }

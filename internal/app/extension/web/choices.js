@@ -2,8 +2,7 @@
 
 import { call } from "./api.js";
 import { button, field, input } from "./controls.js";
-import { badge, fill, h, hint, named, note, p, row } from "./dom.js";
-import { api } from "./platform.js";
+import { badge, fill, h, named, note, p, row } from "./dom.js";
 
 /** In Punycode, as a look-alike shows best. @param {string} address */
 const siteOf = (address) => named(new URL(address).origin.replace("https://", ""));
@@ -24,8 +23,8 @@ const option = (verb, { login, path, doubt, side }, work) =>
     "option",
   );
 
-/** @param {import("./frames.js").Frame} frame @param {number} tab @param {Actions["site-logins"][1]} found @param {() => unknown} done */
-export function fillCard({ wants, within, fill: give }, tab, { list, may_lack, left_out }, done) {
+/** @param {import("./frames.js").Frame} frame @param {Actions["site-logins"][1]} found @param {() => unknown} done */
+export function fillCard({ wants, within, fill: give }, { list, may_lack, left_out }, done) {
   const { address } = wants;
   /** A frame gets only what its form has a field for. @param {Choice} choice @param {boolean} codeOnly */
   async function choose(choice, codeOnly) {
@@ -34,12 +33,7 @@ export function fillCard({ wants, within, fill: give }, tab, { list, may_lack, l
     await done();
   }
   async function generate() {
-    const password = await call("generate", {});
-    // It is kept before the site can have it.
-    if (!(await api.runtime.sendMessage({ ask: "keep", tab, typed: { address, login: wants.typedLogin, password } }))) {
-      throw new Error("the password could not be kept, so it was not filled in");
-    }
-    await give({ generated: password });
+    await give({ generated: await call("site-generate", { address, login: wants.typedLogin, longest: wants.longest }) });
     await done();
   }
   const options = (list ?? []).flatMap((choice) => [
@@ -60,7 +54,7 @@ export function fillCard({ wants, within, fill: give }, tab, { list, may_lack, l
 }
 
 /** @param {Unsaved} unsaved @param {Actions["site-logins"][1]} found @param {(outcome: string) => unknown} end */
-export function saveCard({ address, login, password, generated }, { list }, end) {
+export function saveCard({ address, login, password }, { list }, end) {
   const name = input({ value: login });
   const options = h("div", "stack");
   /** @param {Choice} [choice] */
@@ -70,7 +64,7 @@ export function saveCard({ address, login, password, generated }, { list }, end)
   }
   function draw() {
     // An update would give another account's record this one's name.
-    const same = (list ?? []).filter((choice) => !name.value || !choice.login || choice.login === name.value);
+    const same = (list ?? []).filter((choice) => !choice.draft && (!name.value || !choice.login || choice.login === name.value));
     const saved = same.find((choice) => choice.saved && (!name.value || choice.login));
     fill(
       options,
@@ -87,10 +81,5 @@ export function saveCard({ address, login, password, generated }, { list }, end)
   }
   name.oninput = draw;
   draw();
-  return card(
-    h("h2", {}, "A login for ", siteOf(address)),
-    generated && hint("Keystead made this password. It is lost when the browser closes, unless you save it."),
-    field("User name", name),
-    options,
-  );
+  return card(h("h2", {}, "A login for ", siteOf(address)), field("User name", name), options);
 }

@@ -76,14 +76,14 @@ function openScreen() {
     keep(saves, waiting, ({ u, found }) =>
       typeof found === "string" ? card(p(found)) : settle(saveCard(u, found, (outcome) => end(u.id, outcome))),
     );
-    keep(fills, toFill, ({ to, found }) => (typeof found === "string" ? card(p(found)) : settle(fillCard(to, tab, found, backToSite))));
+    keep(fills, toFill, ({ to, found }) => (typeof found === "string" ? card(p(found)) : settle(fillCard(to, found, backToSite))));
     const overview = await call("overview", {});
     keep(standing, [summary(overview)], ({ tone, text }) => badge(tone, text));
     keep(alarms, overview.alarms ?? [], ({ what }) => note("alarm", "Alarm: ", what));
   }
   const refresh = coalesced(() => load().catch((error) => (hasCode(error, "locked") ? undefined : Promise.reject(error))));
   call("touch", {}).catch(() => {}); // It may have just been locked.
-  return { node: h("main", "panel", h("div", "spread", brand(), standing), told, saves, fills, alarms, actions), refresh };
+  return { node: h("main", "panel", h("div", "spread", brand(), standing), told, fills, saves, alarms, actions), refresh };
 }
 
 const newScreen = () => ({ node: panel("No vault yet", row(button("Set up Keystead", openVault, "primary"))) });

@@ -2,9 +2,10 @@
 
 import { button } from "./controls.js";
 import { hint } from "./dom.js";
+import { chooseFingerprint, hasFingerprint, unlockByFingerprint } from "./fingerprint.js";
 import { scan } from "./scan.js";
 
-export const otherUnlocking = () => null;
+export const otherUnlocking = () => hasFingerprint() && button("Use fingerprint or face", unlockByFingerprint);
 
 /** @param {HTMLInputElement} box */
 export const otherCodeEntry = (box) => !!navigator.mediaDevices && button("Scan the code", () => scan(box));
@@ -12,4 +13,6 @@ export const otherCodeEntry = (box) => !!navigator.mediaDevices && button("Scan 
 export const beforeSetup = () =>
   hint("This extension is a device of its own. Removing it from the browser erases its copy of the vault, so keep the vault on a computer too.");
 
-export const otherTools = () => [];
+export const otherTools = () => [
+  { title: "Fingerprint or face", text: "Unlock this device without typing its passphrase.", work: chooseFingerprint },
+];

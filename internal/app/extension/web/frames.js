@@ -9,7 +9,7 @@ import { api, isAt } from "./platform.js";
  * @property {(values: Values) => Promise<void>} fill
  */
 
-const changed = () => new Error("the page has changed, so nothing was filled in. Close this window, and tap the field again");
+const changed = () => new Error("the page has changed, or its field does not take that value. Close this window, and tap the field again");
 
 /** Asks a tab's frames for their forms. @param {number} tab @param {number | undefined} frameId all, if none @param {(frame: Frame) => void} found */
 export function findFrames(tab, frameId, found) {

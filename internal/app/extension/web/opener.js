@@ -40,7 +40,7 @@ async function answerSite(message, sender, tab) {
     case "not-now":
       return tell(tab, await change((list) => list.map((u) => (u.tab === tab ? { ...u, quiet: true } : u))));
     case "note":
-      if (isAt(sender, message.typed.address)) tell(tab, await note(tab, message.typed, false));
+      if (isAt(sender, message.typed.address)) tell(tab, await note(tab, message.typed));
   }
 }
 
@@ -50,9 +50,7 @@ async function answerOwn(message) {
     case "start":
       return startKeeper();
     case "unsaved":
-      return (await change((list) => list)).filter((u) => u.password && (u.tab === message.tab || u.generated));
-    case "keep":
-      return tell(message.tab, await note(message.tab, message.typed, true));
+      return (await change((list) => list)).filter((u) => u.password && u.tab === message.tab);
     case "drop": {
       const dropped = (await change((list) => list)).find((u) => u.id === message.id);
       if (dropped) tell(dropped.tab, await change((list) => list.filter((u) => u.id !== message.id)));
@@ -73,7 +71,7 @@ api.runtime.onMessage.addListener((/** @type {FromSite | FromOwnPage} */ message
 });
 
 (api.action ?? api.browserAction)?.onClicked.addListener((tab) => openChooser({ tab: `${tab.id}` }));
-api.tabs.onRemoved.addListener((tab) => change((list) => list.filter((u) => u.tab !== tab || u.generated)));
+api.tabs.onRemoved.addListener((tab) => change((list) => list.filter((u) => u.tab !== tab)));
 api.runtime.onStartup.addListener(startKeeper);
 api.runtime.onInstalled.addListener(({ reason }) =>
   reason === "install" ? api.tabs.create({ url: api.runtime.getURL("index.html") }) : startKeeper(),

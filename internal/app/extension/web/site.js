@@ -109,6 +109,10 @@
     box.focus(); // Some sites make a field writable only then.
     if (box.readOnly) return false;
     box.value = value;
+    if (box.value !== value) {
+      box.value = ""; // It has dropped something, such as a line end.
+      return false;
+    }
     for (const type of ["input", "change"]) box.dispatchEvent(new Event(type, { bubbles: true, composed: true }));
     return true;
   }
@@ -140,8 +144,12 @@
     port.onMessage.addListener((values) =>
       port.postMessage({ filled: from.isConnected && address === location.href && fill(fields.around(from), values) }),
     );
-    const { login, passwords, codes } = fields.around(from);
-    port.postMessage({ wants: { address, login: !!login, password: !!passwords.length, code: !!codes.length, typedLogin: login?.value ?? "" } });
+    const found = fields.around(from);
+    const { login, passwords, codes } = found;
+    const longest = fields.fresh(found)[0]?.maxLength ?? 0;
+    port.postMessage({
+      wants: { address, login: !!login, password: !!passwords.length, code: !!codes.length, typedLogin: login?.value ?? "", longest },
+    });
   }
 
   chrome.runtime.onMessage.addListener((/** @type {ToSite} */ message) =>

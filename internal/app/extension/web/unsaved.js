@@ -1,12 +1,11 @@
-// Logins that have been typed or generated, and wait for the owner to save them. The browser keeps storage.session in memory
+// Logins that have been typed, and wait for the owner to save them. The browser keeps storage.session in memory
 // only, from sites' frames, and while a service worker is stopped.
 
 import { api } from "./platform.js";
 
-/** How long one that was typed waits. One that was generated exists nowhere else, so it waits until the browser closes. */
-const typedMs = 10 * 60_000;
+const waitMs = 10 * 60_000;
 /** These bound what a page can have kept. */
-const [mostTyped, longest] = [32, 4096];
+const [most, longest] = [32, 4096];
 
 /** @type {Promise<unknown>} */
 let last = Promise.resolve();
@@ -15,7 +14,7 @@ let last = Promise.resolve();
 export function change(edit) {
   const changed = last.then(async () => {
     const { unsaved: before = [] } = await api.storage.session.get("unsaved");
-    const unsaved = edit(before.filter((u) => u.generated || Math.abs(Date.now() - u.at) < typedMs));
+    const unsaved = edit(before.filter((u) => Math.abs(Date.now() - u.at) < waitMs));
     await api.storage.session.set({ unsaved });
     return unsaved;
   });
@@ -25,26 +24,16 @@ export function change(edit) {
 
 /**
  * Notes a form's login, in place of the last that was typed at that site in that tab. It takes that one's name if it has none.
- * @param {number} tab @param {Typed} typed @param {boolean} generated
+ * A name alone replaces no password.
+ * @param {number} tab @param {Typed} typed
  */
-export const note = (tab, { address, login, password }, generated) =>
+export const note = (tab, { address, login, password }) =>
   change((list) => {
-    if (!generated && Math.max(login.length, password.length, address.length / 8) > longest) return list;
+    if (Math.max(login.length, password.length, address.length / 8) > longest) return list;
     const here = list.filter((u) => u.tab === tab && new URL(u.address).origin === new URL(address).origin);
-    const replaced = here.filter((u) => (u.generated ? u.password === password : password || !u.password));
-    const entry = {
-      id: crypto.randomUUID(),
-      tab,
-      address,
-      login: login || (here.findLast((u) => u.login)?.login ?? ""),
-      password,
-      at: Date.now(),
-      generated: generated || replaced.some((u) => u.generated),
-      quiet: false,
-    };
-    const all = [...list.filter((u) => !replaced.includes(u)), entry];
-    const typed = all.filter((u) => !u.generated).slice(-mostTyped);
-    return all.filter((u) => u.generated || typed.includes(u));
+    const others = list.filter((u) => !here.includes(u) || (u.password && !password));
+    const name = login || (here.at(-1)?.login ?? "");
+    return [...others, { id: crypto.randomUUID(), tab, address, login: name, password, at: Date.now(), quiet: false }].slice(-most);
   });
 
 /** Whether a tab shows the offer to save. @param {Unsaved[]} list @param {number} tab */

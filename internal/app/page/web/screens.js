@@ -13,10 +13,13 @@ export const brand = () => h("div", "brand", h("img", { src: "icon.svg", alt: ""
 /** @param {Child} title @param {Child[]} body */
 export const panel = (title, ...body) => h("main", "panel", brand(), h("section", "card stack", h("h1", {}, title), body));
 
+/** An extension is not. */
+const isServed = location.protocol.startsWith("http");
+
 export const startingScreen = () => ({
   node: panel(
     "Opening the vault…",
-    hint(hasCommand ? "If another command has it open, this waits for that." : "The first start downloads about 8 MB."),
+    hint(hasCommand ? "If another command has it open, this waits for that." : isServed && "The first start downloads about 8 MB."),
   ),
 });
 

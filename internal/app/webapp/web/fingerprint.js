@@ -4,6 +4,7 @@
 import { call, hasCode } from "./api.js";
 import { ask, button, toast } from "./controls.js";
 import { p } from "./dom.js";
+import { relyingParty } from "./where.js";
 
 /** @typedef {{id: number[], salt: number[], iv: number[], sealed: number[]}} Kept */
 
@@ -26,6 +27,7 @@ async function askSecret(id, salt) {
   /** @type {PublicKeyCredentialRequestOptions} */
   const publicKey = {
     challenge: random(32),
+    rpId: relyingParty,
     allowCredentials: [{ type: "public-key", id }],
     userVerification: "required",
     extensions: { prf: { eval: { first: salt } } },
@@ -50,7 +52,7 @@ async function enrol(passphrase) {
   /** @type {PublicKeyCredentialCreationOptions} */
   const publicKey = {
     challenge: random(32),
-    rp: { name: "Keystead" },
+    rp: { id: relyingParty, name: "Keystead" },
     // Passkeys may sync, and one with the same ID would replace another phone's.
     user: { id: random(16), name: "Unlock Keystead", displayName: "Unlock Keystead" },
     pubKeyCredParams: [-7, -257].map((alg) => ({ type: "public-key", alg })),
