@@ -79,7 +79,8 @@ func BenchmarkFollow(b *testing.B) {
 					if err != nil {
 						b.Fatal(err)
 					}
-					if got.MayFollow(old) == nil && got.MayFollow(old) == nil { // once as it comes, and once as it is stored
+					if got.MayFollow(old) == nil {
+						_ = got.MayFollow(old) // It is checked again as it is stored.
 						got.Pack()
 					}
 				}

@@ -100,7 +100,7 @@ func (o *Options) join(ctx context.Context, key ed25519.PrivateKey) (stop func()
 
 func (o *Options) keepJoined(ctx context.Context, location string, wish pool.Registration, key ed25519.PrivateKey) {
 	for said, backoff := "", leastJoinWait; ; {
-		standing, wait, err := o.register(ctx, location, wish, key)
+		standing, wait, err := o.registerAnywhere(ctx, location, wish, key)
 		switch {
 		case ctx.Err() != nil:
 			return
@@ -118,6 +118,20 @@ func (o *Options) keepJoined(ctx context.Context, location string, wish pool.Reg
 			return
 		}
 	}
+}
+
+// registerAnywhere tries the address in the latest edition first, since a charter may have moved the list.
+func (o *Options) registerAnywhere(ctx context.Context, given string, wish pool.Registration, key ed25519.PrivateKey) (standing string, again time.Duration, err error) {
+	var moved error
+	if list := o.list.List(); list != nil && list.URL != "" && list.URL != given {
+		if standing, again, moved = o.register(ctx, list.URL, wish, key); moved == nil {
+			return standing, again, nil
+		}
+	}
+	if standing, again, err = o.register(ctx, given, wish, key); err != nil {
+		err = errors.Join(moved, err)
+	}
+	return standing, again, err
 }
 
 func (o *Options) register(ctx context.Context, location string, wish pool.Registration, key ed25519.PrivateKey) (standing string, again time.Duration, err error) {
@@ -151,7 +165,7 @@ func (o *Options) askKeeper(ctx context.Context, method, location, query string,
 	const maxAnswer = 2 << 10
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	u, _ := url.Parse(location) // ParseAddress has passed it.
+	u, _ := url.Parse(location) // It has passed as a list's address.
 	u.RawQuery = query
 	request, err := http.NewRequestWithContext(ctx, method, u.String(), bytes.NewReader(body))
 	if err != nil {

@@ -372,3 +372,13 @@ func TestBothOnOnePortIsAGateway(t *testing.T) {
 		answered = progress.Answer != nil
 	}
 }
+
+func TestAServerRegistersWhereTheListHasMoved(t *testing.T) {
+	t.Parallel()
+	k, dir, former := keep(t, PoolOptions{Dir: t.TempDir(), AllowPrivate: true}), t.TempDir(), httptest.NewServer(http.NotFoundHandler())
+	defer former.Close()
+	_, edition := get(k.url)
+	must(0, os.WriteFile(filepath.Join(dir, "edition.json"), []byte(edition), 0o600))
+	launch(t, Options{Role: wire.Relay, Dir: dir, Join: Join{Address: fmt.Sprintf("%s#%x", former.URL, k.publisher)}})
+	k.await(t, "a relay", func(l *serverlist.List) bool { return l.Relays != nil })
+}

@@ -94,6 +94,7 @@ type Options struct {
 	OpenPorts   func(addr string, tcpOnly bool) (net.Listener, udpport.Port, error) // for Listen, in place of the system's
 	Dial        transport.DialFunc                                                  // with OpenPorts, for a gateway
 
+	list    *listcopy.Copy        // for Follow
 	access  *accessWatch          // Access, if it has been read already
 	month   *monthly.Meter        // for MonthlyCap, if it is open already
 	host    string                // for the server list, with the port of Listen
@@ -144,6 +145,7 @@ func Run(ctx context.Context, o Options) (err error) {
 			return err
 		}
 		defer stop()
+		o.list = list
 		roll := new(gateway.Roll)
 		go roll.Follow(ctx, list.List, list.Watch(), transport.LookUp)
 		config.Edition, config.IsGateway = list.Answer, roll.Has

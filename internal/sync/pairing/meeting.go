@@ -23,6 +23,9 @@ const (
 	maxServersText = 8192
 )
 
+// publicLine follows the addresses of a server that is PublicOnly. With a further field, this release could not read an earlier one's code, and say which to upgrade.
+const publicLine = "\npublic"
+
 var errServers = errors.New(`the part after "@" is cut short or mistyped`)
 
 type namedServer struct {
@@ -52,7 +55,11 @@ func (c *Code) NameServers(paths []wire.Path) {
 				s := servers[rank]
 				plain, webSockets := s.Addrs()
 				addrs := slices.Concat(plain[:min(len(plain), namedPlain)], webSockets[:min(len(webSockets), 1)])
-				c.servers = append(c.servers, namedServer{Mailbox: role == wire.Mailbox, Addrs: strings.Join(addrs, "\n"), Token: s.Token, Key: s.Key})
+				named := namedServer{Mailbox: role == wire.Mailbox, Addrs: strings.Join(addrs, "\n"), Token: s.Token, Key: s.Key}
+				if s.PublicOnly {
+					named.Addrs += publicLine
+				}
+				c.servers = append(c.servers, named)
 			}
 		}
 	}
@@ -91,8 +98,9 @@ func (c *Code) parseServers(text string) error {
 func (c *Code) namedList() *serverlist.List {
 	list := new(serverlist.List)
 	for _, s := range c.servers {
-		first, also, _ := strings.Cut(s.Addrs, "\n")
-		if server := (wire.Server{Addr: first, Also: strings.ReplaceAll(also, "\n", " "), Key: s.Key, Token: s.Token}); s.Mailbox {
+		addrs, publicOnly := strings.CutSuffix(s.Addrs, publicLine)
+		first, also, _ := strings.Cut(addrs, "\n")
+		if server := (wire.Server{Addr: first, Also: strings.ReplaceAll(also, "\n", " "), Key: s.Key, Token: s.Token, PublicOnly: publicOnly}); s.Mailbox {
 			list.Mailboxes = append(list.Mailboxes, server)
 		} else {
 			list.Relays = append(list.Relays, server)

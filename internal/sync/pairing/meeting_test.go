@@ -81,3 +81,16 @@ func TestACodeNamesAServerOfEachRoleThatABrowserCanDial(t *testing.T) {
 		t.Errorf("a browser meets its sponsor at %v", usable)
 	}
 }
+
+func TestACodeSaysWhichServersMustBePublic(t *testing.T) {
+	list := &serverlist.List{Relays: []wire.Server{{Addr: "a.example:1", Key: wire.Key{1}, PublicOnly: true}, {Addr: "b.example:1", Key: wire.Key{2}}}}
+	c := NewCode(crypt.Secret{1}, format.Hash{2}, format.DeviceID{3})
+	c.NameServers(c.Paths(list, 3))
+	parsed, err := ParseCode(c.Text())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := parsed.NewcomerPaths(nil, 3); !slices.Equal(got, c.Paths(list, 3)) {
+		t.Errorf("the newcomer goes to %+v", got)
+	}
+}
