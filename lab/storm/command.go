@@ -58,7 +58,7 @@ light devices have the rest.
 
 Each load prints a line of JSON. The first at which devices are not current
 within 5 s at p99, and 30 s at worst, is the last. A wrong answer is an error.
-The filled store stays in DIR for the next run, with the mailbox's last metrics.
+The filled store stays in DIR for the next run, with the mailbox's metrics.
 
   --fault slow-disk        each fsync takes 300 ms
   --fault full-disk        the disk has no room for the first 20 s

@@ -104,11 +104,11 @@ type relayLoad struct {
 }
 
 func (r *run) watchRelays(ctx context.Context, within time.Duration, cpuAtStart float64, found *relayLoad) {
-	connections, rss := 0, 0
+	open, rss := 0, 0
 	for i, p := range r.relays {
 		s, _ := stat(p.PID()) // One that has ended shows in the devices' waits.
 		metrics, _ := scrape(ctx, r.relayDir(i), within/realRelays)
-		connections, rss = connections+metric(metrics, "connections"), rss+s.ResidentMemory()>>20
+		open, rss = open+metric(metrics, connections), rss+s.ResidentMemory()>>20
 	}
-	*found = relayLoad{round(cpuOf(r.relays) - cpuAtStart), max(found.Connections, connections), max(found.RSS, rss)}
+	*found = relayLoad{round(cpuOf(r.relays) - cpuAtStart), max(found.Connections, open), max(found.RSS, rss)}
 }

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -43,6 +44,8 @@ type result struct {
 	Connections int       `json:"peak_connections"`
 	Leases      int       `json:"peak_leases"`
 	RSS         int       `json:"peak_rss_mib"`
+	// Served is what the mailbox has counted in that time.
+	Served map[string]int `json:"served"`
 
 	Relays relayLoad `json:"relays,omitzero"`
 
@@ -67,11 +70,28 @@ func (r *result) take(t *light.Tally) {
 	r.Late, r.Counts, r.examples = round(t.Late.Bound(0.99)), t.Counts, t.Examples
 }
 
-// watch measures the processes until the run is over.
+// served names the mailbox's counters that make up its work.
+var served = map[string]string{
+	"requests":      `keystead_server_datagrams_total{outcome="request"}`,
+	"asks":          `keystead_server_datagrams_total{outcome="ask"}`,
+	"sent":          `keystead_server_datagrams_total{outcome="sent"}`,
+	"put_off":       `keystead_server_dropped_total{cause="busy"}`,
+	"handshakes":    "keystead_server_joined_total",
+	"dials_shed":    `keystead_server_refused_total{cause="can_wait"}`,
+	"reads":         "keystead_mailbox_reads_total",
+	"reads_at_once": "keystead_mailbox_reads_from_memory_total",
+	"check_ins":     "keystead_mailbox_checkin_seconds_count",
+	"allocations":   "go_memstats_mallocs_total",
+}
+
+// watch measures the processes until the run is over. It keeps every reading of the mailbox's metrics.
 func (r *run) watch(ctx context.Context, start time.Time, found *result) error {
 	const every = 2 * time.Second
 	first, err := stat(r.mailbox.PID())
 	last, devices, relays := first, cpuOf(r.devices), cpuOf(r.relays)
+	before, _ := scrape(ctx, r.runDir(), every/2) // Without it the counts include the warm-up.
+	all := slices.Clone(before)
+	found.Served = map[string]int{}
 	for at := every; err == nil && at <= r.Length; at += every {
 		var now procfs.ProcStat
 		if err = sleep.For(ctx, time.Until(start.Add(at-every/20))); err == nil {
@@ -82,12 +102,15 @@ func (r *run) watch(ctx context.Context, start time.Time, found *result) error {
 		r.watchRelays(ctx, every/4, relays, &found.Relays)
 		// A mailbox that is out of descriptors, or far behind, may not answer.
 		if metrics, failed := scrape(ctx, r.runDir(), every/2); failed == nil {
-			found.Connections, found.Leases = max(found.Connections, metric(metrics, "connections")), max(found.Leases, metric(metrics, "leases"))
-			err = errors.Join(err, os.WriteFile(filepath.Join(r.Dir, "metrics.txt"), metrics, 0o600))
+			found.Connections, found.Leases = max(found.Connections, metric(metrics, connections)), max(found.Leases, metric(metrics, leases))
+			for what, name := range served {
+				found.Served[what] = metric(metrics, name) - metric(before, name)
+			}
+			all = fmt.Appendf(all, "# At %v\n%s", at, metrics)
 		}
 	}
 	found.CPU = round(last.CPUTime() - first.CPUTime())
-	return err
+	return errors.Join(err, os.WriteFile(filepath.Join(r.Dir, "metrics.txt"), all, 0o600))
 }
 
 func stat(pid int) (procfs.ProcStat, error) {
@@ -125,8 +148,10 @@ func scrape(ctx context.Context, dir string, within time.Duration) ([]byte, erro
 	return io.ReadAll(reply.Body)
 }
 
+const connections, leases = "keystead_server_connections", "keystead_server_leases"
+
 func metric(metrics []byte, name string) int {
-	_, rest, _ := strings.Cut(string(metrics), "\nkeystead_server_"+name+" ")
+	_, rest, _ := strings.Cut(string(metrics), "\n"+name+" ")
 	text, _, _ := strings.Cut(rest, "\n")
 	value, _ := strconv.ParseFloat(text, 64) // 0 if it is missing
 	return int(value)
