@@ -21,6 +21,10 @@ const perTurn = 128
 // A reader that has had behindAfter full turns is behind, and then takes turnsInARow. Other goroutines' work only waits, and its own is lost.
 const behindAfter, turnsInARow = 2, 4
 
+// After a turn that found company datagrams or more, the next begins no sooner than restFor after it did. A wake for each
+// datagram costs more than its answer, and those of one turn share a signature and a call. See journal/a-mailbox-in-batches.md.
+const company, restFor = 4, time.Millisecond
+
 // queues is a Port of many sockets, which the kernel fills by source address and Serve reads
 // in turn. So one address can fill only one of them, and delays the others by one datagram.
 type queues struct {
@@ -28,9 +32,13 @@ type queues struct {
 	backlogs  [MaxQueues]backlog // of each socket
 	polls     int                // since trimmedAt
 	trimmedAt time.Time
-	epoll     *os.File // so that waiting parks a goroutine and not a thread
-	closing   atomic.Bool
-	in, out   message
+	epoll     int
+	// bell watches epoll, so that waiting parks a goroutine and not a thread. It is muted while the reader rests, or the runtime would wake for each datagram.
+	bell    *os.File
+	muted   bool
+	closing atomic.Bool
+	in      inbox
+	out     outbox
 
 	fullTurns int // since the sockets were last empty
 
@@ -45,15 +53,20 @@ func Listen(addr netip.AddrPort, n int) (Port, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = unix.SetNonblock(epoll, true)
-	q := &queues{epoll: os.NewFile(uintptr(epoll), "epoll"), out: message{ipv6: addr.Addr().Is6()}}
+	bell, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, errors.Join(err, unix.Close(epoll))
+	}
+	err = errors.Join(unix.SetNonblock(bell, true), unix.EpollCtl(bell, unix.EPOLL_CTL_ADD, epoll, &unix.EpollEvent{Events: unix.EPOLLIN}))
+	q := &queues{epoll: epoll, bell: os.NewFile(uintptr(bell), "epoll")}
 	// Setting a deadline fails if the runtime could not take the file into its poller.
-	for err = errors.Join(err, q.epoll.SetDeadline(time.Time{})); err == nil && len(q.sockets) < n; {
-		err = q.add(epoll, addr)
+	for err = errors.Join(err, q.bell.SetDeadline(time.Time{})); err == nil && len(q.sockets) < n; {
+		err = q.add(addr)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("listen udp %s: %w", addr, err), q.Close())
 	}
+	q.out.socket, q.out.post.ipv6 = q.sockets[0], addr.Addr().Is6()
 	// Without these the port is less fair, or drops more of a burst, but it works.
 	_ = spreadBySource(q.sockets[0], n)
 	_ = unix.SetsockoptInt(q.sockets[0], unix.SOL_SOCKET, unix.SO_SNDBUF, 4*queueSize)
@@ -62,7 +75,7 @@ func Listen(addr netip.AddrPort, n int) (Port, error) {
 	return q, nil
 }
 
-func (q *queues) add(epoll int, addr netip.AddrPort) error {
+func (q *queues) add(addr netip.AddrPort) error {
 	family, level, tellAddress := unix.AF_INET6, unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO
 	var at unix.Sockaddr = &unix.SockaddrInet6{Addr: addr.Addr().As16(), Port: int(addr.Port())}
 	if addr.Addr().Is4() {
@@ -84,7 +97,7 @@ func (q *queues) add(epoll int, addr netip.AddrPort) error {
 	if addr.Addr().IsUnspecified() {
 		set(level, tellAddress, 1)
 	}
-	return errors.Join(err, unix.Bind(fd, at), unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(len(q.sockets) - 1)}))
+	return errors.Join(err, unix.Bind(fd, at), unix.EpollCtl(q.epoll, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(len(q.sockets) - 1)}))
 }
 
 // spreadBySource has the kernel pick a socket by a keyed hash of the source's IPv4 address or IPv6 /64.
@@ -122,29 +135,72 @@ func spreadBySource(fd, n int) error {
 }
 
 func (q *queues) Serve(r Reader) {
-	if raw, err := q.epoll.SyscallConn(); err == nil {
-		_ = raw.Read(func(epoll uintptr) bool { // fails only once the port is closed
-			for q.fullTurns = 0; q.turn(int(epoll), r) && !q.closing.Load(); {
-				if q.fullTurns++; !q.Behind() || q.fullTurns%turnsInARow == 0 {
-					runtime.Gosched()
-				}
+	raw, err := q.bell.SyscallConn()
+	if err != nil {
+		return
+	}
+	due := make(chan struct{}, 1)
+	defer close(due)
+	go func() {
+		for range due {
+			q.out.flush()
+		}
+	}()
+	_ = raw.Read(func(bell uintptr) bool { // fails only once the port is closed
+		q.out.gather(true)
+		q.work(int(bell), r, due)
+		q.out.gather(false)
+		q.out.flush()
+		q.mute(int(bell), false)
+		return q.closing.Load()
+	})
+}
+
+// work takes turns until few datagrams come. While more are waiting it leaves the sending to whoever reads due.
+func (q *queues) work(bell int, r Reader, due chan<- struct{}) {
+	for !q.closing.Load() {
+		began := time.Now()
+		taken := q.turn(r)
+		if taken < perTurn {
+			if q.fullTurns = 0; taken < company {
+				return
 			}
-			return q.closing.Load()
-		})
+			q.mute(bell, true)
+			q.out.flush()
+			time.Sleep(restFor - time.Since(began))
+			continue
+		}
+		if len(due) == 0 {
+			due <- struct{}{}
+		}
+		if q.fullTurns++; !q.Behind() || q.fullTurns%turnsInARow == 0 {
+			runtime.Gosched()
+		}
+	}
+}
+
+func (q *queues) mute(bell int, on bool) {
+	event := unix.EpollEvent{Events: unix.EPOLLIN}
+	if on {
+		event.Events = 0
+	}
+	if on != q.muted {
+		q.muted = on
+		_ = unix.EpollCtl(bell, unix.EPOLL_CTL_MOD, q.epoll, &event) // It takes no memory, and both are open.
 	}
 }
 
 func (q *queues) Behind() bool { return q.fullTurns >= behindAfter }
 
-// turn reports whether more may be waiting.
-func (q *queues) turn(epoll int, r Reader) bool {
+// turn returns about how many datagrams it has read. If that is perTurn or more, others may be waiting.
+func (q *queues) turn(r Reader) (taken int) {
 	defer r.EndTurn()
 	q.trim()
 	var events [MaxQueues]unix.EpollEvent
-	for taken := 0; taken < perTurn; {
-		ready := events[:PollNow(epoll, events[:])]
+	for taken < perTurn {
+		ready := events[:PollNow(q.epoll, events[:])]
 		if q.polls++; len(ready) == 0 {
-			return false
+			break
 		}
 		for _, e := range ready {
 			if from, b, ok := q.in.receive(q.sockets[e.Fd]); ok {
@@ -154,7 +210,7 @@ func (q *queues) turn(epoll int, r Reader) bool {
 		}
 		taken += len(ready)
 	}
-	return true
+	return taken
 }
 
 // trim gives each socket the buffer that suits how fast it is being read.
@@ -171,12 +227,14 @@ func (q *queues) trim() {
 	q.polls, q.trimmedAt = 0, time.Now()
 }
 
-func (q *queues) Send(to Addr, b []byte) { q.out.send(q.sockets[0], to, b, 0) }
+func (q *queues) Send(to Addr, b []byte) { q.out.add(to, b, 0) }
 
-// SendRun has the kernel cut the run up, after one pass through its routing and filters. Some routes and cards refuse that.
+// SendRun has the kernel cut the run up, after one pass through its routing and filters.
 func (q *queues) SendRun(to Addr, run []byte, size int) {
-	if len(run) <= size || !q.cutsRuns || !q.out.send(q.sockets[0], to, run, size) {
+	if len(run) <= size || !q.cutsRuns {
 		sendEach(q, to, run, size)
+	} else {
+		q.out.add(to, run, size)
 	}
 }
 
@@ -184,7 +242,9 @@ func (q *queues) Close() error {
 	if q.closing.Swap(true) {
 		return nil
 	}
-	err := q.epoll.Close() // waits for Serve's turn to end
+	err := q.bell.Close() // waits for Serve's turn to end
+	q.out.flush()         // and for its sender
+	err = errors.Join(err, unix.Close(q.epoll))
 	for _, fd := range q.sockets {
 		err = errors.Join(err, unix.Close(fd))
 	}

@@ -22,10 +22,8 @@ func PollNow(epoll int, events []unix.EpollEvent) int {
 	return int(n)
 }
 
-// message is the arguments of recvmsg or sendmsg. IPv4's forms are smaller, and lie over IPv6's.
+// message is what the header of one points to. IPv4's forms are smaller, and lie over IPv6's.
 type message struct {
-	ipv6   bool
-	header unix.Msghdr
 	vector unix.Iovec
 	remote unix.RawSockaddrInet6
 	// Two control messages. The first is only for a run.
@@ -37,7 +35,26 @@ type message struct {
 		unix.Cmsghdr
 		local unix.Inet6Pktinfo
 	}
-	data [readSize]byte
+}
+
+// inbox is the arguments of recvmsg.
+type inbox struct {
+	message
+	header unix.Msghdr
+	data   [readSize]byte
+}
+
+// perCall bounds the time in which a sender cannot be interrupted.
+const perCall = 64
+
+// post is the arguments of sendmmsg.
+type post struct {
+	ipv6     bool
+	messages [perCall]message
+	headers  [perCall]struct {
+		unix.Msghdr
+		_ uint32
+	}
 }
 
 func (m *message) port() []byte { return (*[2]byte)(unsafe.Pointer(&m.remote.Port))[:] }
@@ -50,21 +67,21 @@ func (m *message) local4() *unix.Inet4Pktinfo {
 	return (*unix.Inet4Pktinfo)(unsafe.Pointer(&m.control.local))
 }
 
-func (m *message) call(number uintptr, fd int, b []byte, control *unix.Cmsghdr, controlSize int) (int, bool) {
+func (m *message) describe(b []byte, control *unix.Cmsghdr, controlSize int) unix.Msghdr {
 	m.vector.Base = unsafe.SliceData(b)
 	m.vector.SetLen(len(b))
-	m.header = unix.Msghdr{
+	header := unix.Msghdr{
 		Name: (*byte)(unsafe.Pointer(&m.remote)), Namelen: unix.SizeofSockaddrInet6,
 		Iov: &m.vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(control)),
 	}
-	m.header.SetControllen(controlSize)
-	n, _, errno := unix.RawSyscall(number, uintptr(fd), uintptr(unsafe.Pointer(&m.header)), 0)
-	return int(n), errno == 0
+	header.SetControllen(controlSize)
+	return header
 }
 
-func (m *message) receive(fd int) (from Addr, b []byte, ok bool) {
-	n, ok := m.call(unix.SYS_RECVMSG, fd, m.data[:], &m.control.Cmsghdr, int(unsafe.Sizeof(m.control)))
-	if !ok {
+func (m *inbox) receive(fd int) (from Addr, b []byte, ok bool) {
+	m.header = m.describe(m.data[:], &m.control.Cmsghdr, int(unsafe.Sizeof(m.control)))
+	n, _, errno := unix.RawSyscall(unix.SYS_RECVMSG, uintptr(fd), uintptr(unsafe.Pointer(&m.header)), 0)
+	if errno != 0 {
 		return from, nil, false
 	}
 	remote, local := netip.AddrFrom4(m.remote4().Addr), netip.AddrFrom4(m.local4().Addr)
@@ -80,9 +97,22 @@ func (m *message) receive(fd int) (from Addr, b []byte, ok bool) {
 	return from, m.data[:n], true
 }
 
-func (m *message) send(fd int, to Addr, b []byte, segment int) bool {
+// send returns how many of the first parcels have left. It is 0 if the very first has failed.
+func (p *post) send(fd int, list []parcel, data []byte) int {
+	list = list[:min(len(list), perCall)]
+	for i, one := range list {
+		p.headers[i].Msghdr = p.messages[i].address(p.ipv6, one.to, data[one.start:one.end], one.segment)
+	}
+	n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(fd), uintptr(unsafe.Pointer(&p.headers)), uintptr(len(list)), 0, 0, 0)
+	if errno != 0 {
+		return 0
+	}
+	return int(n)
+}
+
+func (m *message) address(ipv6 bool, to Addr, b []byte, segment int) unix.Msghdr {
 	c, size := &m.control, 0
-	if m.ipv6 {
+	if ipv6 {
 		m.remote = unix.RawSockaddrInet6{Family: unix.AF_INET6, Addr: to.Remote.Addr().As16()}
 		if zone := to.Local.Zone(); zone != "" {
 			scope, _ := strconv.Atoi(zone) // receive wrote it
@@ -94,7 +124,7 @@ func (m *message) send(fd int, to Addr, b []byte, segment int) bool {
 	binary.BigEndian.PutUint16(m.port(), to.Remote.Port())
 	switch {
 	case !to.Local.IsValid():
-	case m.ipv6:
+	case ipv6:
 		c.Level, c.Type, size = unix.IPPROTO_IPV6, unix.IPV6_PKTINFO, unix.CmsgLen(unix.SizeofInet6Pktinfo)
 		c.local = unix.Inet6Pktinfo{Addr: to.Local.As16()}
 	default:
@@ -108,6 +138,5 @@ func (m *message) send(fd int, to Addr, b []byte, segment int) bool {
 		s.SetLen(unix.CmsgLen(2))
 		first, size = &s.Cmsghdr, size+unix.CmsgSpace(2)
 	}
-	_, ok := m.call(unix.SYS_SENDMSG, fd, b, first, size)
-	return ok
+	return m.describe(b, first, size)
 }
