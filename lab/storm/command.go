@@ -18,7 +18,7 @@ import (
 )
 
 // Roles must be passed to child.Main.
-func Roles() []child.Role { return []child.Role{mailboxRole, relayRole, devicesRole} }
+func Roles() []child.Role { return []child.Role{mailboxRole, relayRole, devicesRole, rivalRole} }
 
 // The failures.
 const (
@@ -36,7 +36,7 @@ type options struct {
 	Dir, Fault      string
 	Load, Standing  float64
 	NoUDP           float64
-	Cores           int
+	Cores, Slower   int
 	Seed            int64
 	Length          time.Duration
 	Public, Profile bool
@@ -85,6 +85,7 @@ The filled store stays in DIR for the next run, with the mailbox's metrics.
 	f.BoolVar(&o.Relays, "relays", false, "run five real relays, on one more processor")
 	f.StringVar((*string)(&o.WithoutUDP), "without-udp", "", "the `way` of devices without UDP: gateways, which needs --relays, or fewer-connections (default: a connection to each server)")
 	f.IntVar(&o.Cores, "cores", 2, "processors for the mailbox")
+	f.IntVar(&o.Slower, "slower", 1, "give the mailbox one in `N` of its processors' time, and as much less of the load, so that the devices need fewer")
 	f.StringVar(&o.Fault, "fault", "", "a failure at the peak")
 	f.Int64Var(&o.Seed, "seed", 1, "draws the vaults and their returns; another needs a new store")
 	f.DurationVar(&o.Length, "for", 40*time.Second, "length of a run, from the first return")
@@ -103,8 +104,8 @@ func (o *options) check(loads []float64) error {
 		return fmt.Errorf("--fault is one of %v", faults)
 	case o.WithoutUDP != light.ByConnection && o.WithoutUDP != light.ByFewerConnections && (o.WithoutUDP != light.ByGateway || !o.Relays):
 		return errors.New("--without-udp is fewer-connections, or with --relays gateways")
-	case o.Cores < 1 || o.Length <= returnsOver+time.Second:
-		return fmt.Errorf("--cores must be at least 1, and --for over %v", returnsOver+time.Second)
+	case o.Cores < 1 || o.Slower < 1 || o.Length <= returnsOver+time.Second:
+		return fmt.Errorf("--cores and --slower must be at least 1, and --for over %v", returnsOver+time.Second)
 	case !(o.Standing >= 0 && o.Standing <= 1):
 		return errors.New("--standing is a share, from 0 to 1")
 	}

@@ -29,7 +29,7 @@ func deadMailbox(f *light.Fleet) int { return f.Relays + 1 }
 
 // fleet returns the light devices of a run.
 func (o *options) fleet() (*light.Fleet, error) {
-	share := o.Load * float64(o.Cores) / plannedCores / living
+	share := o.Load * float64(o.Cores) / float64(o.Slower) / plannedCores / living
 	relays, offRelays := 2, 1
 	if o.Relays {
 		relays, offRelays = realRelays, 0

@@ -27,6 +27,7 @@ import (
 type result struct {
 	Load       float64             `json:"load"`
 	Cores      int                 `json:"cores"`
+	Slower     int                 `json:"slower"`
 	Standing   float64             `json:"standing"`
 	NoUDP      float64             `json:"no_udp"`
 	Fault      string              `json:"fault,omitempty"`

@@ -55,6 +55,7 @@ type run struct {
 	mailbox         *child.Process
 	addr            netip.AddrPort
 	devices, relays []*child.Process
+	rivals          []*child.Process
 }
 
 // leastProcesses keeps each one's connections within the limit on open files.
@@ -74,7 +75,7 @@ func (r *run) play(ctx context.Context) (*result, error) {
 			return nil, err
 		}
 	}
-	if err := sleep.For(ctx, time.Until(start)); err != nil {
+	if err := errors.Join(r.startRivals(start), sleep.For(ctx, time.Until(start))); err != nil {
 		return nil, err
 	}
 	if r.Fault == coldRestart || r.Fault == lostTickets {
@@ -82,7 +83,7 @@ func (r *run) play(ctx context.Context) (*result, error) {
 			return nil, err
 		}
 	}
-	found := &result{Load: r.Load, Cores: r.Cores, Standing: r.Standing, NoUDP: r.NoUDP, WithoutUDP: r.WithoutUDP, Fault: r.Fault}
+	found := &result{Load: r.Load, Cores: r.Cores, Slower: r.Slower, Standing: r.Standing, NoUDP: r.NoUDP, WithoutUDP: r.WithoutUDP, Fault: r.Fault}
 	if err := r.watch(ctx, start, found); err != nil {
 		return nil, err
 	}
@@ -153,7 +154,7 @@ func (r *run) processes() []*child.Process {
 }
 
 func (r *run) end() {
-	for _, p := range r.processes() {
+	for _, p := range append(r.processes(), r.rivals...) {
 		if p != nil {
 			p.Kill()
 		}
