@@ -147,11 +147,14 @@ func (q *queues) Serve(r Reader) {
 		}
 	}()
 	_ = raw.Read(func(bell uintptr) bool { // fails only once the port is closed
-		q.out.gather(true)
-		q.work(int(bell), r, due)
-		q.out.gather(false)
-		q.out.flush()
-		q.mute(int(bell), false)
+		// Only a bell that has been found silent is sure to ring for what comes next.
+		for rung := make([]unix.EpollEvent, 1); !q.closing.Load() && PollNow(int(bell), rung) > 0; {
+			q.out.gather(true)
+			q.work(int(bell), r, due)
+			q.out.gather(false)
+			q.out.flush()
+			q.mute(int(bell), false)
+		}
 		return q.closing.Load()
 	})
 }

@@ -1,7 +1,9 @@
 package udpport
 
 import (
+	"bytes"
 	"net"
+	"strings"
 	"testing"
 	"time"
 )
@@ -87,5 +89,45 @@ func TestOneAddressFillsOnlyItsOwnQueue(t *testing.T) {
 	}
 	if n := filled(); n < 2 {
 		t.Errorf("200 addresses reached %d queues", n)
+	}
+}
+
+// Bursts of every size come while the reader works, rests and waits. Nothing else comes that could wake it.
+func TestEveryBurstIsAnsweredInOrder(t *testing.T) {
+	port, number := open(t, "udp4", "127.0.0.1", 1)
+	go port.Serve(readerFunc(port.Send))
+	client := must(net.DialUDP("udp", nil, &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: int(number)}))
+	defer client.Close()
+	must(0, client.SetReadDeadline(time.Now().Add(time.Minute)))
+	for round := range 300 {
+		burst := []byte{1, company, 1, company + 1, 2, perCall + 1, perTurn + 1}[round%7]
+		for i := range burst {
+			must(client.Write([]byte{i}))
+		}
+		for i := range burst {
+			if b := make([]byte, 2); must(client.Read(b)) != 1 || b[0] != i {
+				t.Fatalf("in round %d, answer %d is %v", round, i, b)
+			}
+		}
+	}
+}
+
+func TestOneThatCannotBeSentHoldsUpNoOther(t *testing.T) {
+	port, _ := open(t, "udp4", "127.0.0.1", 1)
+	client := must(net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	defer client.Close()
+	to := Addr{Remote: client.LocalAddr().(*net.UDPAddr).AddrPort()}
+	port.(*queues).out.gather(true)
+	port.Send(to, []byte("a"))
+	port.Send(to, make([]byte, 1<<16))
+	const tooLong = 129 // for the kernel to cut up
+	port.SendRun(to, bytes.Repeat([]byte("b"), tooLong), 1)
+	port.Send(to, []byte("c"))
+	must(0, port.Close())
+	must(0, client.SetReadDeadline(time.Now().Add(20*time.Second)))
+	for _, want := range []byte("a" + strings.Repeat("b", tooLong) + "c") {
+		if b := make([]byte, 2); must(client.Read(b)) != 1 || b[0] != want {
+			t.Fatalf("got %q, not %q", b, want)
+		}
 	}
 }
