@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -23,6 +22,7 @@ type diskStore struct {
 	fs      *patientFS
 	dir     string
 	mark    watermark
+	small   commits
 	garbage atomic.Int64 // bytes deleted or erased, and perhaps not yet reclaimed
 
 	// broken ends, with a cause, when the store is damaged or cannot write. It never recovers.
@@ -31,7 +31,8 @@ type diskStore struct {
 }
 
 func newDiskStore(fs *patientFS, dir string) *diskStore {
-	s := &diskStore{fs: fs, dir: dir}
+	s := &diskStore{fs: fs, dir: dir, small: commits{turn: make(chan time.Time, 1)}}
+	s.small.turn <- time.Time{}
 	s.broken, s.stop = context.WithCancelCause(context.Background())
 	fs.store.Store(s)
 	return s
@@ -140,50 +141,6 @@ func (s *diskStore) Get(key []byte) ([]byte, error) {
 		return nil, s.checked(err)
 	}
 	return bytes.Clone(value), closer.Close()
-}
-
-func (s *diskStore) Apply(writes []Write) (err error) {
-	if s.fs.readOnly.Load() {
-		return syscall.ENOSPC
-	}
-	batch := s.db.NewBatch()
-	defer func() { err = errors.Join(err, batch.Close()) }()
-	freed := 0
-	for _, w := range writes {
-		freed += w.Frees
-		if w.Value != nil {
-			op := batch.SetDeferred(len(w.Key), len(w.Value)+len(w.Tail))
-			copy(op.Key, w.Key)
-			copy(op.Value[copy(op.Value, w.Value):], w.Tail)
-			err = op.Finish()
-		} else {
-			err = batch.DeleteSized(w.Key, uint32(w.Frees), nil)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	size := int64(batch.Len())
-	s.fs.pacer.deposited.Add(size)
-	s.fs.begun.Add(size)
-	if err = s.commit(batch); err != nil {
-		err = fmt.Errorf("%w: %w", errLogWrite, err)
-		s.stop(err)
-	}
-	// A compaction or a measuring that began before the commit would miss it, and yet take it for dealt with.
-	s.garbage.Add(int64(freed))
-	s.fs.committed.Add(size)
-	return err
-}
-
-func (s *diskStore) commit(batch *pebble.Batch) (err error) {
-	s.fs.commits.start()
-	defer s.fs.commits.finish()
-	defer catch(&err)
-	if err = batch.Commit(pebble.Sync); err == nil {
-		s.mark.raise(batch)
-	}
-	return err
 }
 
 func (s *diskStore) Keys(from, to []byte, limit int) (keys [][]byte, err error) {
