@@ -22,8 +22,9 @@ func runRival(parent *child.Pipe) error {
 
 // startRivals has the system divide each of the mailbox's processors, in turns of a few milliseconds.
 func (r *run) startRivals(start time.Time) (err error) {
-	for one, rest := (cores{}), r.mailboxCores; rest.Count() > 0; {
-		if one = rest; rest.Count() == 1 {
+	for rest := r.mailboxCores; rest.Count() > 0; {
+		one := rest
+		if rest.Count() == 1 {
 			rest = cores{}
 		} else if one, rest, err = rest.split(1); err != nil {
 			return err
