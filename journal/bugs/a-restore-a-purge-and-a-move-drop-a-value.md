@@ -11,5 +11,6 @@ State: fixed
 **Fix** (`bringPast` in `records/moving/held.go`). It also looks at what earlier followers have brought.
 
 **A wrong guess.** Both samples restored an old value, so the first mend blamed two writes of one value, and had `purge --history` wait for such a save. That ended the samples and not the loss: with a plain save in place of the restore, the script failed again. That wait is gone.
+It had a fault of its own: it saw erased values, so the same purge was refused before a checkpoint and allowed after it (`a checkpoint changes no wait`).
 
 **Test.** Three scripts in `lab/edits/testdata/mended.txt`, named `two followers bring one line of values`. Each failed without the fix and the wait; the one with plain saves needs no restore to wait for.

@@ -17,6 +17,9 @@ func (w Write) Erased() bool { return w.Of.dead&w.Of.erased&w.Bit() != 0 }
 // Purged is Erased, for a live write too. A purged old value is live again once a removal holds what had replaced it.
 func (w Write) Purged() bool { return w.Of.erased&w.Bit() != 0 }
 
+// Intact reports whether a change has all its writes, and will in a snapshot.
+func (c *Change) Intact() bool { return c.Blanks() == 0 && c.dead&c.erased == 0 }
+
 // PastErased reports whether a purge of the history has seen a change, and so has erased all that it replaced.
 func (c *Change) PastErased() bool { return c.pastErased }
 

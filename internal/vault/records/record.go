@@ -283,7 +283,7 @@ func withoutIdleRemovals(held []Write, h Heads) []Write {
 	return slices.DeleteFunc(held, func(w Write) bool { return idle(w) && !valued[w.Key] })
 }
 
-// claim returns the record's path: its own, or else the best that any write offers.
+// claim returns the record's path: its own, or else the newest that any write offers, an applied one first.
 func (r *Merged) claim(h Heads) string {
 	if of := h.Of(codec.KeyPath); len(of) > 0 {
 		return of[0].Value
@@ -292,7 +292,7 @@ func (r *Merged) claim(h Heads) string {
 	for _, c := range r.live {
 		for w := range c.Writes() {
 			if !w.Dead() && !c.void && w.Hint() != "" &&
-				(best.Of == nil || cmp.Or(FalseFirst(best.Of.Applied(), c.Applied()), NewestFirst(best.Of, c)) > 0) {
+				(best.Of == nil || cmp.Or(FalseFirst(c.Applied(), best.Of.Applied()), NewestFirst(best.Of, c)) > 0) {
 				best = w
 			}
 		}

@@ -171,7 +171,7 @@ func (e erasing) replace(leftovers records.Heads) (id codec.ChangeID, needed boo
 	if needed = e.heads.Has(key) && !leftovers[0].IsReserve() && key != codec.KeyImported; needed {
 		present := e.heads.Of(key)
 		h.Flags, h.Clock, h.Time = codec.ChangeKept, present[0].Of.Header().Clock, present[0].Of.Header().Time
-		next, leftovers = Staged{Cell: e.copyOf(present[0]), Fresh: present[0].Prior == 0}, slices.Concat(present, leftovers)
+		next, leftovers = Staged{Cell: e.copyOf(present[0]), Fresh: present[0].Prior == 0}, slices.Concat(present[:1], leftovers)
 	}
 	for _, w := range slices.Backward(leftovers) {
 		e.seen[w.Of.ID()] |= w.Bit()

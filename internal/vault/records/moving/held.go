@@ -237,7 +237,7 @@ func (b *bringing) inPlaceOf(w records.Write) []codec.ChangeID {
 	} else if b.wanted[w.Slot()] {
 		ids = []codec.ChangeID{b.hold(w, edit.DistinctIDs(slices.Concat(b.replaced(w), b.ousted(w), b.removedBefore(w))))}
 	} else if ids = b.counterparts(w); ids == nil {
-		if ids = b.replaced(w); (w.IsValue() || w.Key == codec.KeyPath) && w.Of.Applied() {
+		if ids = b.replaced(w); (w.IsValue() || w.Key == codec.KeyPath || w.Key == codec.KeyState) && w.Of.Applied() {
 			ids = append(ids, w.Of.ID()) // See bridge.
 		}
 	} else {
@@ -305,7 +305,7 @@ func (b *bringing) bridge(r *records.Merged, news []records.Write) {
 	}
 }
 
-// heldThere returns what the new vault holds for a record and its twins.
+// heldThere returns what the new vault holds for a record and its twins, with the marks through which a delete has seen an edit.
 func (b *bringing) heldThere(r *records.Merged) []records.Write {
 	first := b.to.Family(codec.FamilyOf(r.ID()))
 	if first == nil {
@@ -313,7 +313,13 @@ func (b *bringing) heldThere(r *records.Merged) []records.Write {
 	}
 	there := b.to.WholeFamily(first)
 	h := there.Heads(nil)
-	return slices.Concat(there.Held(h), there.IdleRemovals(h)) // What a removal had replaced may only come now.
+	held := slices.Concat(there.Held(h), there.IdleRemovals(h)) // What a removal had replaced may only come now.
+	for _, c := range there.Live() {
+		if mark, ok := c.Find(codec.KeyState); ok && !c.Applied() && !mark.Dead() && !mark.Notable() {
+			held = append(held, mark)
+		}
+	}
+	return held
 }
 
 // awaits reports whether a held write of the new vault names a write of the old one, which its follower could not bring.

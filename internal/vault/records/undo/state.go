@@ -122,7 +122,7 @@ func (u *reverting) statesBefore(bad records.Heads) (earlier records.Heads, whol
 			switch old, ok := u.stateIn(id); {
 			case inTrash && (!ok || !old.Removes()), fresh && !ok:
 			case !ok:
-				whole = whole && u.s.Change(id) != nil && u.s.Change(id).Blanks() == 0
+				whole = whole && u.s.Change(id) != nil && u.s.Change(id).Intact()
 			case seen[id]:
 			case u.undoes(old) || !old.Of.Applied():
 				seen[id], todo = true, append(todo, old)

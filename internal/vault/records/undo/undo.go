@@ -265,7 +265,7 @@ func (u *reverting) before(bad records.Heads) (earlier records.Heads, whole bool
 	for todo := slices.Clone(bad); len(todo) > 0; todo = todo[1:] {
 		w := todo[0]
 		for _, accepted := range u.s.OutdatedBy(u.r, w) {
-			if !seen[accepted.Of] && !u.undoes(accepted) && len(bad) == len(u.heads.Of(w.Key)) {
+			if !seen[accepted.Of] && !u.undoes(accepted) {
 				seen[accepted.Of], earlier = true, append(earlier, accepted)
 			}
 		}
@@ -287,7 +287,7 @@ func (u *reverting) before(bad records.Heads) (earlier records.Heads, whole bool
 				old = u.asUndone(old)
 			}
 			switch {
-			case !ok || old.Erased() || old.Of.Applied() && !u.r.Remembers(old):
+			case !ok || old.Erased() || old.Of.Void() || old.Of.Applied() && !u.r.Remembers(old):
 				whole = whole && w.Prior != uint64(i+1)
 			case seen[old.Of]:
 			case u.undoes(old) || !old.Of.Applied():
