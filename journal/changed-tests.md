@@ -1342,3 +1342,8 @@ Both follow changes of design, and have had no second reader.
 
 - A device without UDP now [holds all four gateways](bad-days.md). `TestADeviceWithoutUDPHoldsOnlyItsRelays` wants four connections to relays, not two, and still none to a mailbox. Two tests that took "the relays that it holds" for its first two now name those by rank.
 - Four tests of the courier began with a device whose only server had lost its ask and shed its dial, and wanted it to wait. Those are the very bytes of [a bug](bugs/a-shed-dial-makes-an-edit-late.md), whose test wanted it not to. They now have a second server that answers. Their assertions are the same.
+
+## Turns at the outer mailboxes
+
+The tests of `internal/sync/reach` state its pace, which [has changed](reach.md#one-mailbox-in-each-turn). Five rows of `TestWhatAVisitIsFor` have the new times or answers. The count of 26 visits in a day became a count of reads for each mailbox, which is no higher.
+The peer of `TestAVisitIsRememberedOnlyOnceItHasDoneItsJob` is now in a drawer, so that no turn follows. The limits on idle bytes are as they were. It has had no second reader.

@@ -58,6 +58,23 @@ The rest is nine leases and the calls on two relays, each every 26 s, and the fi
   A run of `offline-week` at full size had 871 violations with that, against 27 to 399 before; other changes were in it too. A device that reaches nothing now tries them after two minutes ([since shortened](bugs/six-dead-mailboxes-cut-a-vault-off-for-minutes.md)) and then hourly,
   and outside a `sync` none visits in a crowd or just after an outage. `outage-brings-no-outer-visits` holds that. A later run with this, and much else, had no violation.
 
+## One mailbox in each turn
+At first an author waited an hour before it wrote there, and a reader read all six once an hour. Now the author waits five minutes, and the reader reads one mailbox every nine. For a peer that has been silent for a week, both still take the hour.
+
+Minutes until an edit arrives, in the simulator, with no relay and both devices online. Each row is 40 seeds, with the edit at differing times.
+
+| Of the first twelve mailboxes, these withhold | Before: median; worst | After |
+|---|---|---|
+| The first six | 68; 106 | 8; 15 |
+| Those, the eighth and the ninth | 68; 106 | 11; 26 |
+| All but the tenth | 68; 108 | 25; 60 |
+
+An idle hour costs 1 or 2 kB more than it did. It has five more writes to the device's disk, and about 15 more wakes of its radio, by arithmetic. An author that edits all day beside a sleeping peer writes the six every nine minutes, where it did so hourly.
+
+- **Reading all six more often** was not built. Each such visit is 7 to 10 kB, and a device whose peer is away has no budget left.
+- **My first turns ran from each device's own last read.** That was worse against mailboxes that serve stale views. Hourly visits had, by accident, brought two devices to one mailbox at one moment, where their receipts convicted the liars: 34 of 40 vaults were cured before the edit, and 10 with those turns.
+  Turns now go by the time of day, with a phase for each vault, and all 40 are.
+
 ## Limits
-- The simulator has no dials that hang. Its black holes take a connection and never answer.
+- The simulator has no dials that hang. Its black holes take a connection and never answer. [The survey of bad days](bad-days.md) has such dials.
 - A device of an earlier release reads none of them.

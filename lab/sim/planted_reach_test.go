@@ -3,8 +3,9 @@ package sim
 // The rules by which a vault gets past mailboxes that are dead, full or withholding.
 func init() {
 	rules = append(rules, []struct{ scenario, file, old, new string }{
-		{"outer-mailbox-in-turns", "sync/reach/reach.go", "case mayWrite && f.hourOld(p.UnsentSince), ", "case "},
-		{"outer-mailbox-in-turns", "sync/reach/reach.go", "case silence >= hour && ", "case false && "},
+		{"outer-mailbox-in-turns", "sync/reach/reach.go", "case mayWrite && unsent, ", "case false && unsent, "},
+		{"outer-mailbox-in-turns", "sync/reach/reach.go", "case silence >= pace && (", "case false && ("},
+		{"outer-mailbox-is-read-in-its-turn", "sync/reach/reach.go", "return Glance", "return None"},
 		{"outer-mailbox-when-few-work", "sync/reach/reach.go", "if f.Working < Enough && p.Away", "if false && p.Away"},
 		{"outer-mailboxes-stand-in-for-six", "sync/reach/reach.go", "case v.stranded && f.Online:", "case false:"},
 		{"large-deposit-passes-hidden-mailboxes", "sync/reach/reach.go", "return WriteAll //", "return Write //"},

@@ -8,7 +8,15 @@ import (
 const (
 	// hour is a little short, so that a sync which runs every hour is never just too early.
 	hour = 55 * time.Minute
-	// A peer that has been silent for drawerAfter is worth the hourly visit, but not one with each sync.
+	// An hour's reads are spread over it, one mailbox in each turn. That costs no more, and any one that is honest ends the wait.
+	// Turns go by the time of day, so that devices which are online meet there.
+	turns = 6
+	turn  = hour / turns
+	// A device that is online for less than longestWake takes no turn, and reads them all hourly.
+	longestWake = 2 * time.Minute
+	// lagAfter is how long a peer that is away lacks an edit, before that is left in the outer mailboxes too.
+	lagAfter = 5 * time.Minute
+	// A peer that has been silent for drawerAfter is worth an hourly visit, but not one with each turn or sync.
 	drawerAfter = 7 * 24 * time.Hour
 	// renewEvery keeps deposits from expiring, and lets devices that have no edits hear each other before either is stale.
 	renewEvery = 24 * time.Hour
@@ -28,6 +36,8 @@ type Need uint8
 // The needs.
 const (
 	None Need = iota
+	// Glance is Read, of only the mailboxes whose turn has come.
+	Glance
 	// Read writes only to answer a peer that has written there.
 	Read
 	// Write leaves the statement and small deposits.
@@ -59,6 +69,8 @@ type Facts struct {
 	// Now and RoundAt, when the round began, are on a clock that never goes back. Wall is the time of day.
 	Now, RoundAt time.Duration
 	Wall         int64
+	// Phase spreads vaults evenly over a turn.
+	Phase uint8
 	// Pos is the position of the device's log.
 	Pos   uint64
 	Peers []Peer
@@ -81,20 +93,37 @@ func (f *Facts) since(wall int64) time.Duration {
 	return time.UnixMilli(f.Wall).Sub(time.UnixMilli(wall)).Abs()
 }
 
+// inTurns returns a time of day as the vault counts it, in milliseconds.
+func (f *Facts) inTurns(wall int64) int64 { return wall + turn.Milliseconds()*int64(f.Phase)/256 }
+
+func (f *Facts) turnAt(wall int64) int64 { return max(f.inTurns(wall), 0) / turn.Milliseconds() }
+
+// UntilTurn returns how soon the next turn begins.
+func (f *Facts) UntilTurn() time.Duration {
+	return turn - time.Duration(f.inTurns(f.Wall)%turn.Milliseconds())*time.Millisecond
+}
+
 func (f *Facts) hourOld(wall int64) bool { return wall != 0 && f.since(wall) >= hour }
 
 // Visitor is one device's visits. Its zero value is ready, and it starts afresh after an outage.
 type Visitor struct {
-	need     Need
-	working  bool   // the visit has yet to do its job
-	began    Memory // what to remember once it has
-	doneAt   time.Duration
-	stranded bool          // none of the first six worked when a visit was last considered
-	cutOffAt time.Duration // since when no server has worked, or zero
+	need    Need
+	working bool   // the visit has yet to do its job
+	began   Memory // what to remember once it has
+	// A glance is at so many mailboxes, from that of the first turn.
+	first, many int64
+	doneAt      time.Duration
+	stranded    bool          // none of the first six worked when a visit was last considered
+	cutOffAt    time.Duration // since when no server has worked, or zero
 }
 
 // Need returns what the outer mailboxes are open for.
 func (v *Visitor) Need() Need { return v.need }
+
+// Opens reports whether the visit is to one of so many outer mailboxes, counted from 0.
+func (v *Visitor) Opens(mailbox, of int) bool {
+	return v.need != Glance || (int64(mailbox+of)-v.first%int64(of))%int64(of) < v.many
+}
 
 // Deadline returns when a visit may begin or end although nothing happens, or zero.
 func (v *Visitor) Deadline() time.Duration {
@@ -122,15 +151,20 @@ func (v *Visitor) Step(f Facts, memory Memory) (_ Memory, begun bool) {
 	case v.probes(&f):
 		due, v.stranded = Write, true
 	}
+	if due == Glance && v.need > Glance {
+		due = None // All are open.
+	}
 	switch {
 	case due > v.need || due != None && !v.working:
 		v.need, v.working, v.began = due, true, Memory{f.Wall, f.Wall, f.Pos}
 		if v.stranded {
 			v.need = max(due, Write)
+		} else if due == Glance {
+			v.first, v.many = f.turnAt(memory.ReadAt)+1, f.turnAt(f.Wall)-f.turnAt(memory.ReadAt)
 		}
 		return memory, true
 	case v.working && !f.Busy:
-		if v.need == Read {
+		if v.need <= Read {
 			v.began.WroteAt, v.began.WrotePos = memory.WroteAt, memory.WrotePos
 		}
 		if v.working, v.doneAt = false, f.Now; f.Online {
@@ -152,7 +186,7 @@ func (v *Visitor) probes(f *Facts) bool {
 }
 
 func (v *Visitor) due(f *Facts, m Memory) (need Need) {
-	unvisited := f.Hurry && v.doneAt <= f.RoundAt
+	unvisited := f.Hurry && (v.doneAt <= f.RoundAt || v.need == Glance)
 	for _, p := range f.Peers {
 		// Mailboxes that are full show a statement without its edits. The wait doubles with each try.
 		if p.Away && p.Ahead && f.Calm && !f.Busy && (unvisited || f.since(m.ReadAt) >= max(time.Minute, f.since(p.SpokeAt)/2)) {
@@ -184,14 +218,20 @@ func (v *Visitor) due(f *Facts, m Memory) (need Need) {
 // routine returns what one peer's silence or lag calls for, at the pace that it is worth.
 func routine(f *Facts, m Memory, p Peer) Need {
 	silence := f.since(p.SpokeAt)
-	mayWrite := p.Away && f.since(m.WroteAt) >= hour
+	pace, lag := turn, lagAfter
+	if silence >= drawerAfter {
+		pace, lag = hour, hour
+	}
+	mayWrite, unsent := p.Away && f.since(m.WroteAt) >= pace, p.UnsentSince != 0 && f.since(p.UnsentSince) >= lag
 	switch {
 	case mayWrite && f.hourOld(p.LacksSince) && p.SpokeAt > max(p.LacksSince, m.WroteAt):
 		return WriteAll // It has come and gone without the edit, which may be too large for a mailbox on standby.
-	case mayWrite && f.hourOld(p.UnsentSince), min(silence, f.since(m.WroteAt)) >= renewEvery:
+	case mayWrite && unsent, min(silence, f.since(m.WroteAt)) >= renewEvery:
 		return Write
-	case silence >= hour && f.since(m.ReadAt) >= hour:
+	case silence >= pace && (f.since(m.ReadAt) >= hour || m.ReadAt > f.Wall):
 		return Read
+	case silence >= pace && pace == turn && f.Now-f.RoundAt >= longestWake && f.turnAt(f.Wall) > f.turnAt(m.ReadAt):
+		return Glance
 	}
 	return None
 }

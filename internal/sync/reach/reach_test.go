@@ -1,6 +1,7 @@
 package reach
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -31,10 +32,11 @@ func TestWhatAVisitIsFor(t *testing.T) {
 		change      func(*Facts)
 		want        Need
 	}{
-		{"a peer spoke lately", silent(50 * m), day, day, nil, None},
+		{"a peer spoke lately", silent(8 * m), day, day, nil, None},
 		{"silent for an hour", silent(h), h, h, nil, Read},
 		{"an hourly sync that is a little early", silent(2 * h), 59 * m, h, nil, Read},
-		{"read lately", silent(2 * h), 50 * m, h, nil, None},
+		{"read lately", silent(2 * h), 0, h, nil, None},
+		{"a turn has begun since", silent(10 * m), 10 * m, h, nil, Glance},
 		{"others have yet to answer", lacking(day, day), day, day, func(f *Facts) { f.Calm = false }, None},
 		{"a short list", lacking(day, h), day, day, func(f *Facts) { f.NoOuter = true }, None},
 		{"the clock was put back", silent(-day), -day, h, nil, Read},
@@ -42,7 +44,10 @@ func TestWhatAVisitIsFor(t *testing.T) {
 		{"in a drawer, with an edit for it", lacking(8*day, 2*h), 5 * h, 5 * h, nil, Write},
 		{"in a drawer, an hour on", silent(8 * day), h, 6 * h, nil, Read},
 		{"a day without a write", silent(day), m, day, nil, Write},
-		{"a new edit", lacking(55*m, 50*m), m, 2 * h, nil, None},
+		{"a new edit", lacking(55*m, 4*m), 0, 2 * h, nil, None},
+		{"an edit lacked for five minutes", lacking(55*m, 5*m), 0, 10 * m, nil, Write},
+		{"another, soon after", lacking(55*m, 5*m), 0, 8 * m, nil, None},
+		{"in a drawer, with a new edit", lacking(8*day, 50*m), m, 5 * h, nil, None},
 		{"an edit lacked for an hour, just after a read", lacking(2*h, h), m, 2 * h, nil, Write},
 		{"an edit that has been left there", Peer{SpokeAt: ago(4 * h), LacksSince: ago(3 * h), Away: true}, m, 2 * h, nil, None},
 		{"a peer came and did not get it", Peer{SpokeAt: ago(h), LacksSince: ago(3 * h), Away: true}, m, 2 * h, nil, WriteAll},
@@ -59,9 +64,9 @@ func TestWhatAVisitIsFor(t *testing.T) {
 		{"none works", silent(m), m, m, func(f *Facts) { f.Working = 0 }, Write},
 		{"a sync has found no slot", silent(m), m, m, func(f *Facts) { f.Hurry, f.Unfound = true, true }, Write},
 		{"behind, in a sync", ahead(h), 0, m, func(f *Facts) { f.Hurry = true }, Read},
-		{"behind, and looked lately", ahead(30 * m), 10 * m, m, nil, None},
+		{"behind, and looked lately", ahead(30 * m), 10 * m, m, nil, Glance},
 		{"behind for twice as long", ahead(30 * m), 15 * m, m, nil, Read},
-		{"behind, and fetching", ahead(30 * m), 15 * m, m, func(f *Facts) { f.Busy = true }, None},
+		{"behind, and fetching", ahead(30 * m), 15 * m, m, func(f *Facts) { f.Busy = true }, Glance},
 	} {
 		f := calm(c.peer)
 		if c.change != nil {
@@ -85,11 +90,40 @@ func visits(v *Visitor, f *Facts, m *Memory, while time.Duration) (n int) {
 	return n
 }
 
+func TestASilentPeerCostsEachMailboxOneReadAnHour(t *testing.T) {
+	for _, outer := range []int{1, 2, 6} {
+		v, f, m := new(Visitor), calm(Peer{SpokeAt: today, Away: true}), &Memory{ReadAt: today, WroteAt: today}
+		reads, all := make([]int, outer), 0
+		for end := f.Now + 20*hour; f.Now < end; f.pass(10 * time.Second) {
+			var begun bool
+			*m, begun = v.Step(f, *m)
+			for i := range reads {
+				if begun && v.Opens(i, outer) {
+					reads[i], all = reads[i]+1, all+1
+				}
+			}
+		}
+		if all > 20*turns || slices.Min(reads) < 20*turns/outer-1 {
+			t.Errorf("%d mailboxes were read %v times", outer, reads)
+		}
+	}
+}
+
+func TestAGlanceDoesNotServeASync(t *testing.T) {
+	v, f, m := new(Visitor), calm(Peer{SpokeAt: ago(time.Hour)}), &Memory{ReadAt: ago(turn), WroteAt: today}
+	f.Hurry = true
+	if visits(v, &f, m, 20*time.Second); v.Need() != Glance {
+		t.Fatalf("need %d", v.Need())
+	}
+	f.Peers[0].Away = true
+	if visits(v, &f, m, time.Second); v.Need() != Read {
+		t.Errorf("need %d once the peer is away", v.Need())
+	}
+}
+
 func TestADrawerDeviceCostsFewVisits(t *testing.T) {
 	v, f, m := new(Visitor), calm(Peer{SpokeAt: today, Away: true}), new(Memory)
-	if n := visits(v, &f, m, day); n != 26 {
-		t.Errorf("%d visits on the first day", n)
-	}
+	visits(v, &f, m, day)
 	visits(v, &f, m, 7*day)
 	if n := visits(v, &f, m, 10*day); n != 270 {
 		t.Errorf("%d visits in ten later days", n)
@@ -97,7 +131,7 @@ func TestADrawerDeviceCostsFewVisits(t *testing.T) {
 }
 
 func TestAVisitIsRememberedOnlyOnceItHasDoneItsJob(t *testing.T) {
-	v, f, m := new(Visitor), calm(Peer{SpokeAt: ago(2 * day), Away: true}), new(Memory)
+	v, f, m := new(Visitor), calm(Peer{SpokeAt: ago(8 * day), Away: true}), new(Memory)
 	f.Busy = true
 	if n := visits(v, &f, m, 5*time.Minute); n != 1 || *m != (Memory{}) || v.Need() != Write {
 		t.Fatalf("while busy: %d visits, %+v", n, m)

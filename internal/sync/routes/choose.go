@@ -58,6 +58,17 @@ type Choice struct {
 // Outer reports whether the route is to an outer mailbox.
 func (c Choice) Outer() bool { return c.Rank >= mailboxDepth }
 
+// OuterIndex returns which of them it is, counted from 0.
+func (c Choice) OuterIndex() int { return c.Rank - mailboxDepth }
+
+// OuterCount returns how many outer mailboxes the current place has on this map.
+func (m *Map) OuterCount() int {
+	if len(m.places) == 0 {
+		return 0
+	}
+	return len(m.places[0].mailboxes) - len(m.places[0].inner())
+}
+
 // Choose returns the routes to keep open: in each place, ranks in order until enough of them are not failing.
 func (m *Map) Choose(c Conditions) (want []Choice, reach Reach) {
 	want = make([]Choice, 0, len(m.Routes))

@@ -46,11 +46,11 @@ type outage struct {
 	standingBy      bool          // the ranks that it does not use are open too
 	standbyCalledAt time.Duration
 	outer           reach.Visitor
-	outerAt         time.Duration // when that was last asked in passing
+	outerAt, turnAt time.Duration // when that was last asked in passing, and must next be
 }
 
 func (dl *dialler) pathDeadlines() []time.Duration {
-	return []time.Duration{dl.hunt.Deadline(), dl.visitEnds, dl.sweepUntil, dl.searchEnds, dl.crowdUntil, dl.trustUntil, clock.After(dl.trustUntil, tuning.RoundLimit), clock.After(dl.s.links.LateAt, tuning.LateFor), dl.calmAt(), dl.fourthMailboxAt(), dl.standbyAt(), dl.hedgeAt(), dl.muteAt(), dl.outer.Deadline(), clock.After(dl.cutOff, tuning.CallSilent)}
+	return []time.Duration{dl.hunt.Deadline(), dl.visitEnds, dl.sweepUntil, dl.searchEnds, dl.crowdUntil, dl.trustUntil, clock.After(dl.trustUntil, tuning.RoundLimit), clock.After(dl.s.links.LateAt, tuning.LateFor), dl.calmAt(), dl.fourthMailboxAt(), dl.standbyAt(), dl.hedgeAt(), dl.muteAt(), dl.turnAt, dl.outer.Deadline(), clock.After(dl.cutOff, tuning.CallSilent)}
 }
 
 // fourthMailboxAt is when a vault without relays adds a mailbox. Vaults are spread evenly.
@@ -205,6 +205,7 @@ func (dl *dialler) wantedLinks() (want []*link.Link) {
 	dl.reviewHunt()
 	conditions := dl.conditions()
 	choices, depth := s.atlas.Choose(conditions)
+	choices = dl.inOuterTurn(choices)
 	far, farDepth := dl.far.Choose(conditions, s.atlas.Wide && s.atlas.CutOff(conditions.Health))
 	choices, depth.Mailboxes = append(choices, far...), max(depth.Mailboxes, farDepth)
 	want = make([]*link.Link, 0, len(choices))

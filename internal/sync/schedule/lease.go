@@ -52,7 +52,7 @@ func (s *Scheduler) Missed(path wire.Path) {
 	if l == nil || !l.Open {
 		return
 	}
-	if l.Outer && l.Standby && !s.round.hurry && s.dials.outer.Need() == reach.Read {
+	if l.Outer && l.Standby && !s.round.hurry && s.dials.outer.Need() < reach.Write {
 		return // This visit awaits no answer, and the next one reads it again.
 	}
 	if wait := s.noteGap(l); l.Box != nil {

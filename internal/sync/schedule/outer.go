@@ -33,11 +33,13 @@ func (dl *dialler) visitOuter(calm bool) bool {
 		f.Working = 0
 	}
 	pressing := dl.outer.Need() != reach.None || (s.round.hurry || f.Working < reach.Enough) && !f.NoOuter
-	if !pressing && (!calm || !s.round.hurry && !s.clock.Throttle(&dl.outerAt, time.Minute)) {
+	if !pressing && (!calm || !s.round.hurry && !s.clock.Passed(dl.turnAt) && !s.clock.Throttle(&dl.outerAt, time.Minute)) {
 		return false
 	}
 	f.Now, f.RoundAt, f.Wall, f.Pos = s.clock.Now, s.round.roundAt, s.clock.Wall, s.replica.Position()
-	f.Online = online
+	if f.Online, f.Phase, dl.turnAt = online, s.replica.Vault()[2], 0; !f.NoOuter {
+		dl.turnAt = f.Now + f.UntilTurn()
+	}
 	f.Busy, f.Hurry = s.round.busy(), s.round.hurry && !s.allAnswered()
 	f.Unfound = f.Hurry && !s.peers.Any(s.answered) && s.peers.Any(func(p *peer.Peer) bool { return !s.excused(p) && !s.foundSince(f.RoundAt, p) })
 	stored := reach.Memory(s.replica.Boxes.OuterVisits())
@@ -54,6 +56,14 @@ func (dl *dialler) visitOuter(calm bool) bool {
 		s.links.ReviewBoxes(0)
 	}
 	return begun
+}
+
+// inOuterTurn leaves out the outer mailboxes on standby that the visit is not to.
+func (dl *dialler) inOuterTurn(choices []routes.Choice) []routes.Choice {
+	of := dl.s.atlas.OuterCount()
+	return slices.DeleteFunc(choices, func(c routes.Choice) bool {
+		return c.Outer() && c.Standby && c.OuterIndex() < of && !dl.outer.Opens(c.OuterIndex(), of)
+	})
 }
 
 // muteAt is when a round that lacks a peer stops waiting for the first six, if none of them has made a sound. A dial that hangs takes seconds to fail.
