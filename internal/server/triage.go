@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"keystead.example/keystead/internal/proto/datagram"
 	"keystead.example/keystead/internal/proto/wire"
 )
 
@@ -22,6 +23,7 @@ type triage struct {
 	// others is how many further datagrams have lately come. Where few have, putting a check-in off would make room for nothing.
 	others   int
 	deferred int
+	calls    int // that could have been dropped
 }
 
 // noteDatagram counts every one that is read.
@@ -40,6 +42,16 @@ func (t *triage) wait(request wire.Message, behind bool) time.Duration {
 		return 0
 	}
 	return leastDeferral + rand.N(2*leastDeferral)
+}
+
+// drops reports whether a Packet goes no further, on a mailbox that is behind. A token for all is a call: its sender repeats it, and
+// what it could bring comes by deposit too. Calls are a quarter of all that a mailbox sends. See journal/what-a-mailbox-sheds.md.
+func (t *triage) drops(p *wire.Packet) bool {
+	if p.Peer != 0 || len(p.Data) > datagram.MaxToken {
+		return false
+	}
+	t.calls++
+	return t.calls%admitEvery != 0
 }
 
 // behind reports whether a mailbox has lately had more datagrams than it could read. Any goroutine may ask.

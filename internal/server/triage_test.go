@@ -3,6 +3,7 @@ package server
 import (
 	"testing"
 
+	"keystead.example/keystead/internal/proto/datagram"
 	"keystead.example/keystead/internal/proto/wire"
 )
 
@@ -31,6 +32,29 @@ func TestOnlyBareCheckInsMakeWayAndOnlyForOthers(t *testing.T) {
 		}
 		if served != c.served {
 			t.Errorf("%s: %d of %d were served, want %d", name, served, requests, c.served)
+		}
+	}
+}
+
+func TestOnlyCallsAreDroppedAndNotAllOfThem(t *testing.T) {
+	const packets = 10 * admitEvery
+	for name, c := range map[string]struct {
+		packet wire.Packet
+		passed int
+	}{
+		"a call":          {wire.Packet{Data: make([]byte, datagram.MaxToken)}, packets / admitEvery},
+		"a token for one": {wire.Packet{Peer: 1, Data: []byte{1}}, packets},
+		"a letter":        {wire.Packet{Data: make([]byte, datagram.MaxToken+1)}, packets},
+	} {
+		var triage triage
+		passed := 0
+		for range packets {
+			if !triage.drops(&c.packet) {
+				passed++
+			}
+		}
+		if passed != c.passed {
+			t.Errorf("%s: %d of %d passed, want %d", name, passed, packets, c.passed)
 		}
 	}
 }

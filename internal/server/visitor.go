@@ -65,6 +65,10 @@ func (d *datagrams) visit(r booth.Request) {
 		if !r.Answered {
 			v.answer(tap.reply(v, &wire.Pong{})) // first, since the peers' answers need its lease and what it leaves of the credit
 		}
+		if d.behind() && d.triage.drops(m) {
+			s.metrics.dropped.busy.Inc()
+			return
+		}
 		var b batch
 		s.forward(r.Member, s.hub.list(r.Channel), *m, &b)
 		b.flush()

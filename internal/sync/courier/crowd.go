@@ -71,8 +71,9 @@ func (c *Courier) overloaded(l *line) bool { return l.shedAt != 0 && c.now-l.she
 
 // keepsAsking reports whether a lease whose asks go unanswered is kept. A new one costs a server as much as
 // several asks, so a crowd that replaced its leases at every beat would keep it overloaded for ever.
+// It would gain nothing: a server that lacks the lease says so. But only a request moves a line to another gateway.
 func (c *Courier) keepsAsking(l *line) bool {
-	return c.overloaded(l) && c.now-l.heardAt < datagram.LeaseLife
+	return (l.Path.Role == wire.Mailbox && !l.indirect || c.overloaded(l)) && c.now-l.heardAt < datagram.LeaseLife
 }
 
 // othersAnswer reports whether a datagram has come since a line fell silent, by the same kind of way.

@@ -225,6 +225,14 @@ func TestAnOverloadedServerIsAskedAndNotPinged(t *testing.T) {
 	r.expect(r.requests == 0 && r.lines[0].since == 0, "it took %d requests, or was never heard", r.requests)
 }
 
+func TestAMailboxThatMissesAFewAsksIsNotPinged(t *testing.T) {
+	r, s := awake(t)
+	r.pass(askEvery / 2)
+	s.misses, r.requests = 2, 0
+	r.pass(askEvery)
+	r.expect(s.misses == 0 && r.requests == 0 && r.lines[0].since == 0, "it took %d requests, or was never heard", r.requests)
+}
+
 func TestAShedDialDoesNotStretchThePromise(t *testing.T) {
 	for _, sheds := range []bool{false, true} {
 		r, s := awake(t)
