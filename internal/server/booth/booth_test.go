@@ -468,7 +468,7 @@ func TestALeaseTakesLittleMemoryAndTablesAreBounded(t *testing.T) {
 		}
 		r.pass(5 * time.Minute)
 	}
-	left := r.Leases() + len(r.leases.chains[0]) + len(r.leases.chains[1])
+	left := r.Leases() + len(slices.DeleteFunc(slices.Clone(r.leases.heads), func(h [2]place) bool { return h == [2]place{} }))
 	if floors, tries := len(r.Floors())/16, len(r.tries.young)+len(r.tries.old); left > 0 || r.leases.used > n || floors > 2*n || tries > 2*maxTries {
 		t.Errorf("%d entries left in %d places, %d floors and %d tries", left, r.leases.used, floors, tries)
 	}

@@ -36,5 +36,5 @@ func (b *Booth) account(p party) (*share.Ledger, share.Payer) {
 // hasRoomFor reports whether there may be one more lease, from an address.
 func (b *Booth) hasRoomFor(from Addr) bool {
 	t, most := &b.leases, b.config.Leases
-	return t.count < most && (!tagged(from) || len(t.tags) < most-most/keptFromTags)
+	return t.count < most && (!tagged(from) || t.tags < most-most/keptFromTags)
 }

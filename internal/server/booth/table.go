@@ -4,6 +4,7 @@ import (
 	"hash/maphash"
 	"iter"
 	"math"
+	"math/bits"
 	"net/netip"
 	"time"
 
@@ -23,13 +24,13 @@ type lease struct {
 	counters      datagram.Counters
 	version, seen datagram.Version
 	remote        endpoint
+	tag           datagram.Tag
 	local         uint16 // in leases.locals
 	challenge     uint16
 	allowance     uint16 // bytes that may be sent unasked
 	proved        bool
 	dialing       bool // a Dial is being repeated
 	laden         bool // it has just been sent a Packet that is more than a token
-	tagged        bool // it has an entry in leases.tags
 }
 
 func (l *lease) member() Member { return Member{l.channel, idOf(l.device)} }
@@ -53,17 +54,16 @@ const pageSize = 256
 type leases struct {
 	pages       []*[pageSize]lease
 	used, free  place
-	count       int
-	chains      [2]map[uint32]place
+	count, tags int        // the latter of those that have one
+	heads       [][2]place // of the chains. Each place that is used for the first time adds a pair
 	seed        maphash.Seed
 	swept       place
-	tags        map[place]datagram.Tag // apart, since most leases have none
-	locals      []netip.Addr           // the server's own addresses
+	locals      []netip.Addr // the server's own addresses
 	localPlaces map[netip.Addr]uint16
 }
 
 func newLeases() leases {
-	return leases{chains: [2]map[uint32]place{{}, {}}, seed: maphash.MakeSeed(), tags: map[place]datagram.Tag{}, locals: []netip.Addr{{}}, localPlaces: map[netip.Addr]uint16{{}: 0}}
+	return leases{heads: make([][2]place, 1), seed: maphash.MakeSeed(), locals: []netip.Addr{{}}, localPlaces: map[netip.Addr]uint16{{}: 0}}
 }
 
 func (t *leases) get(p place) *lease {
@@ -81,24 +81,45 @@ func (t *leases) hashRemote(e endpoint, tag datagram.Tag) uint32 {
 	return uint32(maphash.Comparable(t.seed, flow{e, tag}))
 }
 
-func (t *leases) tag(l *lease) (tag datagram.Tag) {
-	if l.tagged {
-		tag = t.tags[l.place]
-	}
-	return tag
-}
-
 func (t *leases) hashChannel(c *wire.Name) uint32 { return uint32(maphash.Bytes(t.seed, c[:])) }
 
-func (t *leases) hashes(l *lease) [2]uint32 {
-	return [2]uint32{byRemote: t.hashRemote(l.remote, t.tag(l)), byChannel: t.hashChannel(&l.channel)}
+func (t *leases) hash(l *lease, chain int) uint32 {
+	if chain == byRemote {
+		return t.hashRemote(l.remote, l.tag)
+	}
+	return t.hashChannel(&l.channel)
+}
+
+// head returns the start of a hash's chain. This is linear hashing, which grows without a pause. A map would miss the processor's cache twice more for each datagram.
+func (t *leases) head(chain int, hash uint32) *place {
+	mask := uint32(1)<<bits.Len(uint(len(t.heads))) - 1
+	if int(hash&mask) >= len(t.heads) {
+		mask >>= 1
+	}
+	return &t.heads[hash&mask][chain]
+}
+
+// addHead divides one pair of chains, and keeps their order.
+func (t *leases) addHead() {
+	n := len(t.heads)
+	from := n - 1<<(bits.Len(uint(n))-1)
+	t.heads = append(t.heads, [2]place{})
+	for chain := range t.heads[n] {
+		for link, end := &t.heads[from][chain], &t.heads[n][chain]; *link != 0; {
+			if l := t.get(*link); t.head(chain, t.hash(l, chain)) == &t.heads[from][chain] {
+				link = &l.next[chain]
+			} else {
+				*link, *end, l.next[chain], end = l.next[chain], l.place, 0, &l.next[chain]
+			}
+		}
+	}
 }
 
 // at returns the lease at an address, port and tag, or nil.
 func (t *leases) at(from Addr) *lease {
 	e := endpointOf(from.Remote)
-	l := t.get(t.chains[byRemote][t.hashRemote(e, from.Tag)])
-	for l != nil && (l.remote != e || t.tag(l) != from.Tag) {
+	l := t.get(*t.head(byRemote, t.hashRemote(e, from.Tag)))
+	for l != nil && (l.remote != e || l.tag != from.Tag) {
 		l = t.get(l.next[byRemote])
 	}
 	return l
@@ -107,7 +128,7 @@ func (t *leases) at(from Addr) *lease {
 // in yields the leases of a channel, which must not change meanwhile.
 func (t *leases) in(channel wire.Name) iter.Seq[*lease] {
 	return func(yield func(*lease) bool) {
-		l := t.get(t.chains[byChannel][t.hashChannel(&channel)])
+		l := t.get(*t.head(byChannel, t.hashChannel(&channel)))
 		for l != nil && (l.channel != channel || yield(l)) {
 			l = t.get(l.next[byChannel])
 		}
@@ -122,35 +143,33 @@ func (t *leases) add(channel wire.Name, from Addr) *lease {
 		if t.used%pageSize == 0 {
 			t.pages = append(t.pages, new([pageSize]lease))
 		}
+		t.addHead()
 		t.used++
 		p = t.used
 	}
 	l := t.get(p)
-	if *l = (lease{channel: channel, remote: endpointOf(from.Remote), place: p, tagged: tagged(from)}); l.tagged {
-		t.tags[p] = from.Tag
+	if *l = (lease{channel: channel, remote: endpointOf(from.Remote), place: p, tag: from.Tag}); tagged(from) {
+		t.tags++
 	}
-	for i, hash := range t.hashes(l) {
-		l.next[i], t.chains[i][hash] = t.chains[i][hash], p
+	for chain := range l.next {
+		head := t.head(chain, t.hash(l, chain))
+		l.next[chain], *head = *head, p
 	}
 	t.count++
 	return l
 }
 
 func (t *leases) remove(l *lease) {
-	for i, hash := range t.hashes(l) {
-		switch before := t.get(t.chains[i][hash]); {
-		case before != l:
-			for before.next[i] != l.place {
-				before = t.get(before.next[i])
-			}
-			before.next[i] = l.next[i]
-		case l.next[i] != 0:
-			t.chains[i][hash] = l.next[i]
-		default:
-			delete(t.chains[i], hash)
+	for chain, next := range l.next {
+		link := t.head(chain, t.hash(l, chain))
+		for *link != l.place {
+			link = &t.get(*link).next[chain]
 		}
+		*link = next
 	}
-	delete(t.tags, l.place)
+	if l.tag != (datagram.Tag{}) {
+		t.tags--
+	}
 	*l, t.free = lease{next: [2]place{t.free}}, l.place
 	t.count--
 }
@@ -166,5 +185,5 @@ func (t *leases) setLocal(l *lease, addr netip.Addr) {
 }
 
 func (t *leases) addr(l *lease) Addr {
-	return Addr{Remote: netip.AddrPortFrom(netip.AddrFrom16(l.remote.addr).Unmap(), l.remote.port), Local: t.locals[l.local], Tag: t.tag(l)}
+	return Addr{Remote: netip.AddrPortFrom(netip.AddrFrom16(l.remote.addr).Unmap(), l.remote.port), Local: t.locals[l.local], Tag: l.tag}
 }
