@@ -11,6 +11,6 @@
 //   - The credit of an unproved address counts what came from it in the last 2 s. An address is an IPv4 address or an
 //     IPv6 /64.
 //
-// Package server answers overload with Busy (visitor.go, triage.go), and package udpport keeps a flood from one address
+// Package server answers overload with Busy, and by dropping calls (visitor.go, triage.go), and package udpport keeps a flood from one address
 // to one of its queues.
 package booth
