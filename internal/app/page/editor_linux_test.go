@@ -12,7 +12,7 @@ func TestTheEditorAndTheList(t *testing.T) {
 	inHousehold(t, func(s *story) {
 		s.openLaptop()
 		s.each(copyFromACoveredBox, hideAnEmptiedBox, seeAnErrorInTheEditor, setRulesForFilling, findRecordsAsPeopleDo,
-			onAPhone, copyAPasswordFromTheList, goBackStepByStep, getBackFromAnErasedRecord, readImportedCardsAndIdentities, makeACard, editANote, starAndFile, followAOneTimeCode, readErrorsWithoutCommands, saveAnAutofillCopy, scrollALongList)
+			onAPhone, copyAPasswordFromTheList, reachEveryButtonBesideAMessage, goBackStepByStep, getBackFromAnErasedRecord, readImportedCardsAndIdentities, makeACard, editANote, starAndFile, followAOneTimeCode, readErrorsWithoutCommands, saveAnAutofillCopy, scrollALongList)
 	})
 }
 

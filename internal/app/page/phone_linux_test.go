@@ -60,6 +60,35 @@ func copyAPasswordFromTheList(s *story) {
 	s.seesNo("due in May")
 }
 
+// coveredButtons is an expression for the buttons that a long message overlaps, even when they are scrolled into view.
+const coveredButtons = `import("./controls.js").then(async ({ toast }) => {
+	const message = toast("A long message, which takes several lines on a phone. ".repeat(3), "warning");
+	for (const _ of "12") await new Promise(requestAnimationFrame);
+	return [...(document.querySelector("dialog") ?? document).querySelectorAll("button")].filter(e => {
+		e.scrollIntoView({ block: "nearest" });
+		const [b, m] = [e, message].map(x => x.getBoundingClientRect());
+		return !message.contains(e) && b.height && b.bottom > m.top + 1 && b.top < m.bottom - 1;
+	}).map(e => e.textContent).join();
+})`
+
+func reachEveryButtonBesideAMessage(s *story) {
+	nothingIsCovered := func(screen string) {
+		s.Helper()
+		s.until("no button is covered in "+screen, func() error { return s.Is(coveredButtons, "") })
+		s.lookOnThePhone("message-in-" + screen)
+		s.clickIn(".toast button", "Close")
+	}
+	nothingIsCovered("list")
+	s.tapRow("Tax office")
+	nothingIsCovered("record")
+	s.click("Edit")
+	nothingIsCovered("editor")
+	s.click("Cancel", "Rename")
+	nothingIsCovered("dialog")
+	s.click("Cancel", "Back")
+	s.holds(listShows)
+}
+
 func goBackStepByStep(s *story) {
 	s.clickIn("#search", "")
 	s.Type("tax")

@@ -12,6 +12,9 @@ export const isTouched = () => matchMedia("(pointer: coarse)").matches;
 
 export const toasts = h("div", { id: "toasts", role: "status" });
 
+// A narrow screen has no spare corner, so narrow.css takes this much from what it shows.
+new ResizeObserver(() => document.documentElement.style.setProperty("--messages", `${toasts.offsetHeight}px`)).observe(toasts);
+
 /** An open dialog hides and disables all else, so messages go inside it. */
 function placeToasts() {
   const top = [...document.querySelectorAll("dialog")].pop() ?? document.body;
