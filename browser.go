@@ -10,6 +10,8 @@ import (
 	"keystead.example/keystead/internal/device/wording"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/members/membership"
+	"keystead.example/keystead/internal/vault/recovery/backup"
 )
 
 // Browser says where a device that lives in a browser gets its code, and whether the browser keeps its storage.
@@ -66,5 +68,30 @@ func (v *Vault) describeBrowsers(c *core.Core, s *Status) {
 		return
 	}
 	s.InBrowsersOnly = max(c.Replica.Acks.WithoutBrowsers().LocalOnly()-s.LocalOnly, 0)
-	s.NeedsBackup = !slices.ContainsFunc(paired, func(d Device) bool { return d.Browser == nil })
+	s.NeedsBackup = !slices.ContainsFunc(paired, func(d Device) bool { return d.Browser == nil }) && !c.Replica.Auditor.HasRecent(v.driver.Options().Now())
+}
+
+// beginBrowsersBackup returns what ends NeedsBackup once a backup that begins now is whole. Other devices have no such need.
+func (v *Vault) beginBrowsersBackup() (noteMade func()) {
+	if v.driver.Options().Browser == nil {
+		return func() {}
+	}
+	var made backup.Made
+	_ = v.driver.View(func(c *core.Core) error { // The backup meets any failure itself.
+		made = backup.Made{By: c.Replica.ID(), Head: c.Status().Head, Time: v.driver.Options().Now().UnixMilli()}
+		return nil
+	})
+	return func() {
+		// A full disk must not fail a backup. The owner is then only asked again.
+		_ = v.driver.Do(func(c *core.Core) error { c.Replica.Auditor.NoteMade(made); return nil })
+	}
+}
+
+// inBrowsersOnlyTest returns the test for Record.InBrowsersOnly, of a record that is synced. It holds as long as the lock does.
+func (v *Vault) inBrowsersOnlyTest() func(path string) bool {
+	r := v.driver.Replica()
+	if !slices.ContainsFunc(r.Roster().Members, func(m *membership.Member) bool { return m.Browser != nil && m.Paired() }) {
+		return func(string) bool { return false }
+	}
+	return r.Acks.WithoutBrowsers().LocalOnlyTest()
 }

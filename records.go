@@ -55,6 +55,8 @@ type Record struct {
 	// Unchecked says that Sync is RecordLocalOnly only because this device is behind: the peers that wrote
 	// the record have newer edits, and their word cannot be checked until those have come.
 	Unchecked bool `json:"unchecked,omitempty"`
+	// InBrowsersOnly says that Sync is RecordSynced, but that the only other copies of some value are in browsers, which can lose them.
+	InBrowsersOnly bool `json:"in_browsers_only,omitempty"`
 	// Unreadable, AwaitHistory and NewerFormat are as in Status: edits that this device stores and cannot read.
 	// Any of them may have changed this record. List leaves them zero.
 	Unreadable   int `json:"unreadable,omitempty"`
@@ -251,14 +253,16 @@ func (v *Vault) SearchPaths(words string) ([]string, error) {
 // listed runs a survey that lists records.
 func (v *Vault) listed(begin func(*records.State, func(records.Record) Record) *records.Survey[Record]) ([]Record, error) {
 	var survey *records.Survey[Record]
-	var localOnly, unchecked func(path string) bool // Each holds for one turn.
+	var localOnly, unchecked, inBrowsersOnly func(path string) bool // Each holds for one turn.
 	convert := func(r records.Record) Record {
 		out := publicRecord(r, localOnly(r.Path))
 		out.Unchecked = out.Sync == RecordLocalOnly && unchecked(r.Path)
+		out.InBrowsersOnly = out.Sync == RecordSynced && inBrowsersOnly(r.Path)
 		return out
 	}
 	step := driver.StepFunc(func() bool {
 		localOnly, unchecked = v.driver.Replica().Acks.LocalOnlyTest(), v.driver.Replica().Acks.UncheckedTest()
+		inBrowsersOnly = v.inBrowsersOnlyTest()
 		return survey.Step()
 	})
 	if err := v.driver.Survey(func(s *records.State) []driver.Stepper { survey = begin(s, convert); return []driver.Stepper{step} }, nil); err != nil {
@@ -480,6 +484,7 @@ func (v *Vault) sharedDoubts() Doubts {
 func (v *Vault) wholeRecord(found records.Record, shared Doubts) Record {
 	r := publicRecord(found, v.driver.Replica().Acks.IsLocalOnly(found.Path))
 	r.Unchecked = r.Sync == RecordLocalOnly && v.driver.Replica().Acks.UncheckedTest()(found.Path)
+	r.InBrowsersOnly = r.Sync == RecordSynced && v.inBrowsersOnlyTest()(found.Path)
 	r.Doubts = append(r.Doubts, shared...)
 	for _, d := range shared {
 		switch d.Reason {

@@ -46,7 +46,8 @@ type Status struct {
 	Unchecked int `json:"unchecked,omitempty"`
 	// InBrowsersOnly counts the edits that are synced, but whose only other copies are in browsers.
 	InBrowsersOnly int `json:"in_browsers_only,omitempty"`
-	// NeedsBackup says that only browsers hold the vault. An app should urge the owner to keep a backup, or to pair a computer.
+	// NeedsBackup says that only browsers hold the vault, and that this one has made no whole backup, or has changes that its last one,
+	// of over 30 days ago, lacks. An app should urge the owner to make one, or to pair a computer.
 	NeedsBackup bool `json:"needs_backup,omitempty"`
 	// AwaitsUnlock says that some of LocalOnly can be passed on only while the device is unlocked.
 	AwaitsUnlock bool `json:"awaits_unlock,omitempty"`

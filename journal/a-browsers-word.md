@@ -30,9 +30,14 @@ Erasing keeps the values in the checkpoint, so it destroys no copy of them.
 
 The price: beside one browser that is not persistent, a laptop's edits stay local-only, and `sync` exits 4 and says why. That is the truth.
 
+## Asking for a backup
+
+A vault that only browsers hold asked for a backup for ever. Never to ask again would leave a year's edits in one browser, and to ask at each edit would teach the owner not to look.
+So a browser notes its last whole backup, and asks again once that both lacks a change and is 30 days old. The note is not synced, so a second browser asks too. It cannot know whether the file was kept.
+
 ## The host
 
 The browser says which device serves its code. It is told so by that host, which is trusted at the pairing in any case; the mark is for a theft that comes later.
-It names the host's keys of that day, so a removal follows the host's renewals back. An export names no host unless it is asked to, since it may be served from anywhere.
+It names the host's keys of that day, so a removal follows the host's renewals back, and [assumes the worst](bugs/a-host-that-was-paired-again-leaves-its-browsers.md) where it cannot. An export names no host unless it is asked to, since it may be served from anywhere.
 
 A phone cannot remove itself. So when it removes its own host, the page says that another device must remove it too.

@@ -2,6 +2,7 @@ package keystead_test
 
 import (
 	"errors"
+	"io"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -51,6 +52,9 @@ func TestABrowsersWordCountsOnlyWhileItsStorageIsPersistent(t *testing.T) {
 			w.expect(phone, "bank", "1")
 			s := w.status(laptop)
 			record, _ := laptop.Get("bank")
+			if listed, _ := laptop.Search("bank"); record.InBrowsersOnly != kept || len(listed) != 1 || listed[0].InBrowsersOnly != kept {
+				t.Errorf("with persistence %v, the record is %+v, and is listed as %+v", kept, record, listed)
+			}
 			if kept && (err != nil || s.LocalOnly != 0 || s.InBrowsersOnly != 2 || record.Sync == keystead.RecordLocalOnly) ||
 				!kept && (!errors.Is(err, keystead.ErrLocalOnly) || s.LocalOnly != 2 || s.InBrowsersOnly != 0 || record.Sync != keystead.RecordLocalOnly) ||
 				w.deviceNamed(laptop, "phone").Persistent != kept || s.NeedsBackup {
@@ -66,6 +70,9 @@ func TestABrowsersWordCountsOnlyWhileItsStorageIsPersistent(t *testing.T) {
 		w.ok(laptop.Sync(w.context(laptop)))
 		if s := w.status(laptop); s.LocalOnly+s.InBrowsersOnly != 0 || w.deviceNamed(nas, "phone").Browser == nil {
 			t.Errorf("beside a computer: %+v", s)
+		}
+		if record, err := laptop.Get("bank"); err != nil || record.InBrowsersOnly {
+			t.Errorf("beside a computer: %+v, %v", record, err)
 		}
 	})
 }
@@ -117,6 +124,42 @@ func TestAVaultThatOnlyBrowsersHoldNeedsABackup(t *testing.T) {
 		if w.pair(phone, w.blank(), "laptop"); w.status(phone).NeedsBackup {
 			t.Error("it still needs one beside a computer")
 		}
+	})
+}
+
+type brokenWriter struct{}
+
+func (brokenWriter) Write([]byte) (int, error) { return 0, io.ErrClosedPipe }
+
+func TestABrowserStopsAskingForABackupOnceItHasOne(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		w := newWorld(t, 0, 0)
+		phone, _ := w.blankBrowser(nil)
+		var days atomic.Int64
+		phone.options.Now = func() time.Time { return time.Now().AddDate(0, 0, int(days.Load())) }
+		var err error
+		phone.Vault, _, err = keystead.Create(w.context(phone), phone.options, w.setup("phone"))
+		w.ok(err)
+		asks := func(when string, want bool) {
+			t.Helper()
+			if w.status(phone).NeedsBackup != want {
+				t.Errorf("%s, NeedsBackup is not %v", when, want)
+			}
+		}
+		w.set(phone, "bank", "1")
+		w.fails("a backup that cannot be written", phone.Backup(brokenWriter{}), io.ErrClosedPipe)
+		asks("after a backup that failed", true)
+		w.ok(phone.Backup(io.Discard))
+		w.reopen(phone)
+		asks("after a backup and a restart", false)
+		days.Store(31)
+		asks("a month later, with no edit", false)
+		w.set(phone, "bank", "2")
+		asks("after an edit then", true)
+		w.ok(phone.Backup(io.Discard))
+		days.Store(60)
+		w.set(phone, "bank", "3")
+		asks("within a month of the second backup", false)
 	})
 }
 

@@ -30,6 +30,9 @@ func TestTheCommandTellsOfBrowsersAndRemovesThemWithTheirHost(t *testing.T) {
 		}
 	}
 	says(h.run("status"), "local-only: 1 edit", "the only other copies of 1 edit are in browsers", "in a browser that may clear it")
+	if listed := h.run("ls", "--long"); strings.Count(listed, "copied only to browsers") != 1 {
+		t.Error(listed)
+	}
 	said, _ := h.try("devices", "remove", "phone", "--keep", "tablet", "--yes", "--no-sync")
 	says(said, "--keep needs --paper")
 	said = h.run("devices", "remove", "nas", "--keep", "tablet", "--yes", "--no-sync")

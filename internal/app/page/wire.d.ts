@@ -28,6 +28,7 @@ interface Marked {
   modified: string;
   sync: "synced" | "local-only";
   unchecked?: boolean;
+  in_browsers_only?: boolean;
   archived?: boolean;
   trashed?: boolean;
   conflicts?: string[];

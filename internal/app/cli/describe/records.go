@@ -10,7 +10,8 @@ import (
 
 func RecordMarks(r keystead.Record) string {
 	return prose.Phrases(prose.When(r.Trashed, "in the trash"), prose.When(r.Archived, "archived"), prose.When(len(r.Conflicts) > 0, "conflict"),
-		prose.When(len(r.Held) > 0, "held edit"), prose.When(r.Sync == keystead.RecordLocalOnly, cmp.Or(prose.When(r.Unchecked, "unchecked"), "local-only")))
+		prose.When(len(r.Held) > 0, "held edit"), prose.When(r.Sync == keystead.RecordLocalOnly, cmp.Or(prose.When(r.Unchecked, "unchecked"), "local-only")),
+		prose.When(r.InBrowsersOnly, "copied only to browsers"))
 }
 
 func LogRow(e keystead.LogEntry) []string {

@@ -22,6 +22,7 @@ const standing = (r) => [
   r.doubts?.length ? badge("warning", "may be out of date") : r.sync === "synced" && badge("good", "synced"),
   marks(r),
   r.sync === "local-only" && badge("warning", r.unchecked ? "unchecked" : "local-only"),
+  r.in_browsers_only && badge("info", "copied only to browsers"),
   r.trashed ? badge("info", "trash") : r.archived && badge("info", "archived"),
 ];
 

@@ -13,6 +13,9 @@ const margin = 8;
 
 /** @typedef {Listed | import("./audit.js").AtRisk} Row */
 
+/** @param {"warning" | "hollow"} look @param {string} title */
+const dot = (look, title) => h("span", { className: `dot ${look}`, title }, unseen(title));
+
 /** @param {Row} r @param {(path: string) => unknown} open */
 function drawRow(r, open) {
   /** @param {Child} content @param {string} name */
@@ -24,7 +27,7 @@ function drawRow(r, open) {
   const title = h("span", "title", named(name), r.favorite && [icon("favorites"), unseen(", a favourite")]);
   const deleted = r.trashed && h("small", {}, `Deleted ${new Date(r.modified).toLocaleString()}`); // Several may have had one name.
   const lines = h("span", "lines", title, h("small", {}, below), deleted);
-  const unsynced = r.sync === "local-only" && h("span", { className: "dot warning", title: "local-only" }, unseen("local-only"));
+  const unsynced = r.sync === "local-only" ? dot("warning", "local-only") : r.in_browsers_only && dot("hollow", "copied only to browsers");
   const main = !r.trashed && r.main;
   const what = main ? (main.label ?? label(main.name)).toLowerCase() : "";
   return h(

@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"time"
+
 	"keystead.example/keystead/internal/vault/members/membership"
 	"keystead.example/keystead/internal/vault/reports/status"
 )
@@ -10,7 +12,9 @@ type View interface {
 	BackupSigner() (signer *membership.Member, time int64, err error)
 	Compare(own, earlier Label) Coverage
 	Files() []File
+	HasRecent(now time.Time) bool
 	NoteFile(f File)
+	NoteMade(m Made)
 	TakeLeftNote() []status.Lack
 	WriterLacked() ([]status.Lack, error)
 }
