@@ -21,6 +21,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keystead.example/keystead/internal/host/transport"
 	"keystead.example/keystead/internal/proto/wire"
 )
 
@@ -124,7 +125,7 @@ func (e *Endpoint) Meet(secrets ...[32]byte) {
 	defer e.mu.Unlock()
 	e.secrets = slices.Clone(secrets)
 	same := slices.EqualFunc(e.keys, secrets, func(k *key, s [32]byte) bool { return k.secret == s })
-	if same || !e.Enabled() || e.ctx.Err() != nil {
+	if !transport.HasSockets || same || !e.Enabled() || e.ctx.Err() != nil {
 		return
 	}
 	e.keys = make([]*key, len(secrets))

@@ -79,7 +79,7 @@ func (m *Manager) troubles() map[wire.Path]trouble {
 func (m *Manager) checkDirect(ctx context.Context) (checks []Check) {
 	ctx, cancel := context.WithTimeout(ctx, diagnoseTime)
 	defer cancel()
-	if !m.direct.Enabled() {
+	if !transport.HasSockets || !m.direct.Enabled() {
 		return []Check{{Name: "direct links", OK: true, Detail: "turned off"}}
 	}
 	reach := m.direct.Observe(ctx)

@@ -48,6 +48,9 @@ type Dialer struct {
 	lookUp     func(context.Context, string) ([]netip.AddrPort, error) // in place of LookUp, for tests
 }
 
+// ErrNoSockets is for what needs more than a WebSocket.
+var ErrNoSockets = errors.New("a browser cannot make that kind of connection")
+
 // Stage is a step of making a connection.
 type Stage string
 
@@ -232,7 +235,7 @@ func (d Dialer) secure(ctx context.Context, c *Conn, key wire.Key, proxy *url.UR
 	interrupt := context.AfterFunc(ctx, func() { _ = c.socket.Close() })
 
 	c.carrier = c.socket
-	if c.Proxied {
+	if HasSockets && c.Proxied {
 		err = c.tunnel(ctx, proxy, target)
 	}
 	if err == nil && wsURL != nil {
@@ -276,6 +279,8 @@ func (d Dialer) reach(ctx context.Context, hostPort string, addrs []netip.AddrPo
 	connect := func(ctx context.Context) (conn net.Conn, err error) {
 		if d.Dial != nil {
 			conn, err = d.Dial(ctx, "tcp", hostPort)
+		} else if !HasSockets {
+			err = ErrNoSockets
 		} else {
 			conn, err = DialAny(ctx, addrs)
 		}

@@ -17,6 +17,9 @@ const (
 
 // LookUp returns the addresses of a host:port, best first, with the two families in turn.
 func LookUp(ctx context.Context, hostPort string) ([]netip.AddrPort, error) {
+	if !HasSockets {
+		return nil, ErrNoSockets
+	}
 	if literal, err := netip.ParseAddrPort(hostPort); err == nil {
 		return []netip.AddrPort{literal}, nil
 	}

@@ -58,6 +58,9 @@ func ShowProxy(choice string) string {
 
 // proxyFor returns the proxy through which to reach a host:port, or nil if it is to be dialled directly.
 func (d Dialer) proxyFor(target string) (*url.URL, error) {
+	if !HasSockets { // A browser applies its own.
+		return nil, nil
+	}
 	site := &url.URL{Scheme: "https", Host: target}
 	if d.Proxy != nil {
 		return d.Proxy(&http.Request{URL: site})
@@ -82,7 +85,7 @@ func (d Dialer) proxyFor(target string) (*url.URL, error) {
 // ReachesDirectly reports whether neither a proxy nor a web server stands between this device and one of a server's addresses.
 func (d Dialer) ReachesDirectly(server wire.Server) bool {
 	plain, _ := server.Addrs()
-	return hasSockets && slices.ContainsFunc(plain, func(addr string) bool {
+	return HasSockets && slices.ContainsFunc(plain, func(addr string) bool {
 		proxy, err := d.proxyFor(addr)
 		return proxy == nil && err == nil
 	})

@@ -17,7 +17,7 @@ const webSocketAfter = 1500 * time.Millisecond
 var errNeedsWebSocket = errors.New("a browser can reach only a server with a ws:// or wss:// address")
 
 // CanDial reports whether this device can dial one of a server's addresses. A browser needs a WebSocket.
-func CanDial(server wire.Server) bool { return hasSockets || server.HasWebSocket() }
+func CanDial(server wire.Server) bool { return HasSockets || server.HasWebSocket() }
 
 // Open dials a server and checks its key. The caller then writes Hello, and
 // whatever else is ready, which leaves with the end of the handshake. Its errors
@@ -26,7 +26,7 @@ func CanDial(server wire.Server) bool { return hasSockets || server.HasWebSocket
 // Of several addresses the plain ones go first. Each is begun when the one before has failed, or has not answered in time.
 func (d Dialer) Open(ctx context.Context, server wire.Server) (*Conn, error) {
 	plain, webSockets := server.Addrs()
-	if !hasSockets {
+	if !HasSockets {
 		plain = nil
 	}
 	addrs := slices.Concat(plain, webSockets)

@@ -8,6 +8,9 @@ import (
 
 // Stream opens a plain connection to a host:port, through the proxy if there is one.
 func (d Dialer) Stream(ctx context.Context, target string) (net.Conn, error) {
+	if !HasSockets {
+		return nil, ErrNoSockets
+	}
 	proxy, err := d.proxyFor(target)
 	if err != nil {
 		return nil, err

@@ -23,7 +23,8 @@ const (
 	maxBuffered, bufferedPoll = 128 << 10, 5 * time.Millisecond
 )
 
-const hasSockets = false
+// HasSockets is a constant, so that the linker leaves out whatever it guards.
+const HasSockets = false
 
 // onPlatform has the dialer open a server's WebSocket.
 func (d Dialer) onPlatform(address *url.URL) Dialer {

@@ -13,7 +13,8 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 )
 
-const hasSockets = true
+// HasSockets is false in a browser.
+const HasSockets = true
 
 // onPlatform leaves a dialer as it is.
 func (d Dialer) onPlatform(*url.URL) Dialer { return d }

@@ -12,6 +12,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"keystead.example/keystead/internal/host/transport"
 )
 
 const (
@@ -46,9 +48,6 @@ type Client struct {
 // private. These are this device's own choice, each as ParseService takes it.
 func NewClient(dial DialFunc, private []string) (*Client, error) {
 	c := &Client{dial: dial, ownNetworks: ownNetworks}
-	c.lookUp = func(ctx context.Context, host string) ([]netip.Addr, error) {
-		return net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-	}
 	for _, text := range private {
 		service, err := ParseService(text)
 		if err != nil {
@@ -56,7 +55,12 @@ func NewClient(dial DialFunc, private []string) (*Client, error) {
 		}
 		c.allowed = append(c.allowed, service)
 	}
-	c.public, c.private = newTransport(c.dialPublic), newTransport(dial)
+	if transport.HasSockets {
+		c.lookUp = func(ctx context.Context, host string) ([]netip.Addr, error) {
+			return net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+		}
+		c.public, c.private = newTransport(c.dialPublic), newTransport(dial)
+	}
 	return c, nil
 }
 
@@ -80,8 +84,10 @@ func (c *Client) Allows(s *Subscription) bool { return slices.Contains(c.allowed
 
 // Close closes the connections that are not in use.
 func (c *Client) Close() {
-	c.public.CloseIdleConnections()
-	c.private.CloseIdleConnections()
+	if transport.HasSockets {
+		c.public.CloseIdleConnections()
+		c.private.CloseIdleConnections()
+	}
 }
 
 var errUnchecked = errors.New("checking that the push service is public would go round the proxy, and this device has not been told to allow it")
@@ -159,19 +165,22 @@ type Result struct {
 // Post sends a body from Encrypt. A service that still holds an earlier message with the same topic
 // replaces it. A topic is at most 32 characters of base64url.
 func (c *Client) Post(ctx context.Context, to *Subscription, topic string, body []byte) Result {
+	if !transport.HasSockets {
+		return Result{Verdict: Refused, Err: transport.ErrNoSockets}
+	}
 	ctx, cancel := context.WithTimeout(ctx, Timeout)
 	defer cancel()
 	request, err := newRequest(ctx, to, topic, body)
 	if err != nil {
 		return Result{Verdict: Refused, Err: err}
 	}
-	transport := c.public
+	via := c.public
 	if c.Allows(to) {
-		transport = c.private
+		via = c.private
 	} else if request.URL.Scheme != "https" {
 		return Result{Verdict: Refused, Err: fmt.Errorf("%w (it has no https)", ErrNotPublic)}
 	}
-	answer, err := transport.RoundTrip(request)
+	answer, err := via.RoundTrip(request)
 	if errors.Is(err, ErrNotPublic) || errors.Is(err, errUnchecked) {
 		return Result{Verdict: Refused, Err: err}
 	} else if err != nil {
