@@ -82,14 +82,18 @@ func (k Kind) StartWith(t *testing.T, proxy *net.TCPAddr, downloads string, exte
 
 // Crash kills all of the browser's processes, and returns another with the same profile.
 func (b *Browser) Crash() *Browser {
-	b.process.KillAll()
-	Until(b.T, func() error {
-		if syscall.Kill(-b.process.Pid(), 0) == nil {
+	crash(b.T, b.process)
+	return b.again()
+}
+
+func crash(t *testing.T, browser *rig.Process) {
+	browser.KillAll()
+	Until(t, func() error {
+		if syscall.Kill(-browser.Pid(), 0) == nil {
 			return errors.New("the browser has not ended")
 		}
 		return nil
 	})
-	return b.again()
 }
 
 // Slow lets the browser run only a quarter of the time, until the test ends. The developer tools' throttle spares workers.

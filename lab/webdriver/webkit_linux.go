@@ -26,19 +26,23 @@ type WebKit struct {
 
 // StartWebKit is Kind.Start for WebKit, on a display of its own. It skips the test unless Debian's webkit2gtk-driver and xvfb are installed.
 func StartWebKit(t *testing.T, proxy *net.TCPAddr) *WebKit {
-	for _, program := range []string{"WebKitWebDriver", "Xvfb"} {
-		if _, err := exec.LookPath(program); err != nil {
-			t.Skip(err)
-		}
+	if _, err := exec.LookPath("WebKitWebDriver"); err != nil {
+		t.Skip(err)
+	}
+	w, env := &WebKit{t: t}, startDisplay(t)
+	Until(t, func() error { return w.start(env, proxy) })
+	return w
+}
+
+// startDisplay returns the environment for a WebKit with a new home.
+func startDisplay(t *testing.T) []string {
+	if _, err := exec.LookPath("Xvfb"); err != nil {
+		t.Skip(err)
 	}
 	_, env := newHome(t)
 	_, display, err := launch(t, env, "display ", "sh", "-c", `Xvfb -displayfd 1 -nolisten tcp -noreset -screen 0 1280x900x24 | sed -u 's/^/display /'`)
 	must(t, err)
-	env = append(env, "DISPLAY=:"+display, "WEBKIT_DISABLE_COMPOSITING_MODE=1", "NO_AT_BRIDGE=1")
-
-	w := &WebKit{t: t}
-	Until(t, func() error { return w.start(env, proxy) })
-	return w
+	return append(env, "DISPLAY=:"+display, "WEBKIT_DISABLE_COMPOSITING_MODE=1", "NO_AT_BRIDGE=1")
 }
 
 // start may have to be tried again. The driver's port can be taken before it listens. And on a busy machine about one browser

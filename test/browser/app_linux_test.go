@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -16,6 +15,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	qrcode "github.com/skip2/go-qrcode"
 
@@ -68,8 +68,11 @@ func inEachEngine(t *testing.T, tell func(*story)) {
 	}
 	webdriver.InEach(t, func(t *testing.T, kind webdriver.Kind) { in(t, kind.Start(t, wasmtest.NoProxy(t), t.TempDir())) })
 	t.Run("webkit", func(t *testing.T) {
-		t.Parallel()
-		in(t, webdriver.StartWebKit(t, wasmtest.NoProxy(t)))
+		if t.Parallel(); *kills > 0 || *measure { // These need its storage on disk.
+			in(t, webdriver.StartPlainWebKit(t, wasmtest.NoProxy(t)))
+		} else {
+			in(t, webdriver.StartWebKit(t, wasmtest.NoProxy(t)))
+		}
 	})
 }
 
@@ -110,8 +113,8 @@ func (n *network) before(t *testing.T, server string) string {
 				continue
 			}
 			context.AfterFunc(ctx, func() { _ = far.Close() })
-			go func() { _, _ = io.Copy(far, near); end() }()
-			go func() { _, _ = io.Copy(near, far); end() }()
+			go func() { time.Sleep(*away); carry(far, near); end() }() // TCP's handshake takes a round trip.
+			go func() { carry(near, far); end() }()
 		}
 	}()
 	return listener.Addr().String()
@@ -124,6 +127,11 @@ func (s *story) begin(servers []byte) {
 	servers = []byte(strings.ReplaceAll(string(servers), port, s.network.before(s.T, port)))
 
 	s.options = keystead.Options{Dir: s.TempDir(), StateDir: s.TempDir(), Network: keystead.Network{TCPOnly: true, NoPush: true}}
+	if *away > 0 { // Only the phone is.
+		s.options.Network.Dial = func(ctx context.Context, network, _ string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, network, port)
+		}
+	}
 	var err error
 	s.laptop, s.paperKey, err = keystead.Create(bounded(s.T), s.options, keystead.Setup{Name: "laptop", Passphrase: passphrase, Servers: servers})
 	must(0, err)
@@ -131,14 +139,18 @@ func (s *story) begin(servers []byte) {
 	s.laptop.Connect()
 
 	s.serve()
-	host := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	var handler http.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if site := s.site.Load(); site != nil {
 			site.ServeHTTP(w, r)
 		} else {
 			panic(http.ErrAbortHandler)
 		}
-	}))
-	s.Cleanup(host.Close)
+	})
+	if plain, ok := s.tabs.(*webdriver.PlainWebKit); ok {
+		handler = plain.Wrap(handler)
+	}
+	host := httptest.NewServer(handler)
+	s.Cleanup(func() { host.CloseClientConnections(); host.Close() })
 	s.address = strings.Replace(host.URL, "127.0.0.1", "localhost", 1) + "/" // WebAuthn takes only a name.
 	s.tab = s.Open(s.address)
 }
@@ -226,7 +238,13 @@ func (s *story) pair() {
 	s.save("Mail", "Mail")
 	awaitRecord(s.T, s.laptop, "Mail")
 	s.sees("Your edits are synced")
-	s.holds(`(await navigator.serviceWorker.getRegistration())?.active?.state === "activated"`)
+	s.awaitOfflineCopy()
+}
+
+func (s *story) awaitOfflineCopy() {
+	if _, plain := s.tabs.(*webdriver.PlainWebKit); !plain {
+		s.holds(`(await navigator.serviceWorker.getRegistration())?.active?.state === "activated"`)
+	}
 }
 
 // editOffline starts the app with neither its host nor any server.

@@ -1,8 +1,10 @@
 package browser
 
 import (
+	"bytes"
 	"flag"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"strconv"
 	"testing"
@@ -19,7 +21,30 @@ var (
 	measure = flag.Bool("measure", false, "time the web app with 3,000 records; give -parallel 1")
 	singly  = flag.Int("singly", 300, "with -measure, how many records are saved one by one, and not imported")
 	slow    = flag.Bool("slow", false, "with -measure, let the browser run a quarter of the time")
+	away    = flag.Duration("away", 0, "with -measure, the round trip from the browser to its servers")
 )
+
+// carry copies one direction of a connection, with half of the round trip's delay.
+func carry(to io.Writer, from io.Reader) {
+	type packet struct {
+		data []byte
+		due  time.Time
+	}
+	underWay := make(chan packet, 1024)
+	go func() {
+		defer close(underWay)
+		for buffer := make([]byte, 32<<10); ; {
+			n, err := from.Read(buffer)
+			if underWay <- (packet{bytes.Clone(buffer[:n]), time.Now().Add(*away / 2)}); err != nil {
+				return
+			}
+		}
+	}()
+	for p := range underWay {
+		time.Sleep(time.Until(p.due))
+		_, _ = to.Write(p.data) // The other direction notices the end.
+	}
+}
 
 // saver saves numbered records for ever, and counts those that are confirmed.
 const saver = `const { call } = await import("./api.js");
@@ -37,10 +62,6 @@ func TestKillsLoseNoConfirmedSave(t *testing.T) {
 		t.Skip("it needs -kills")
 	}
 	inEachEngine(t, func(s *story) {
-		b, ok := s.tabs.(*webdriver.Browser)
-		if !ok {
-			s.Skip("WebKit's driver keeps no profile")
-		}
 		s.pair()
 		s.laptop.Disconnect() // so that it can give nothing back
 		confirmed, random := 0, rand.New(rand.NewPCG(1, 2))
@@ -50,9 +71,10 @@ func TestKillsLoseNoConfirmedSave(t *testing.T) {
 			s.holds(fmt.Sprint("confirmed > ", before))
 			time.Sleep(time.Duration(random.IntN(200)) * time.Millisecond)
 			confirmed = must(strconv.Atoi(s.until("return confirmed")))
-			b = b.Crash()
-			s.tabs = b
-			s.Open(s.address)
+			if b, ok := s.tabs.(*webdriver.Browser); ok {
+				s.tabs = b.Crash()
+			}
+			s.Open(s.address) // which kills a plain WebKit
 			s.unlock()
 			for n := before + 1; n <= confirmed; n++ {
 				s.reads(strconv.Itoa(n), strconv.Itoa(n))
@@ -87,6 +109,10 @@ func (s *story) probed() string {
 // startAndRead starts the app, unlocks it, and reads a password. It returns the milliseconds since the page began to load.
 func (s *story) startAndRead(action, secret string) string {
 	s.reload()
+	return s.unlockAndRead(action, secret)
+}
+
+func (s *story) unlockAndRead(action, secret string) string {
 	return s.until(fmt.Sprintf(`const { call } = await import("./api.js"), now = () => Math.round(performance.now());
 		while (!document.querySelector("input[type=password]")) await new Promise(again => setTimeout(again, 5));
 		const opened = now();
@@ -111,27 +137,72 @@ func TestMeasureTheWebApp(t *testing.T) {
 			must(s.laptop.Put(keystead.Change{Path: login.Path, Set: login.Fields}))
 		}
 		s.set(s.laptop, "First Bank", "first")
-		s.holds(`(await navigator.serviceWorker.getRegistration())?.active?.state === "activated"`)
+		if plain, ok := s.tabs.(*webdriver.PlainWebKit); ok {
+			s.measureMemory(plain)
+			return
+		}
+		s.awaitOfflineCopy()
 		s.reload()
 		s.appendToLoader(probe)
 		s.sees("Welcome")
 		s.until(`document.dispatchEvent(new Event("visibilitychange")); ` + element("button", "Restart") + ".disabled")
 		s.leaveBy(element("button", "Restart") + ".click()")
 		s.sees("Welcome")
-		if b, ok := s.tabs.(*webdriver.Browser); *slow && ok {
-			b.Slow()
-		} else if *slow {
-			s.Skip("WebKit is not slowed")
+		if *slow {
+			s.tabs.(*webdriver.Browser).Slow()
 		}
 		began := time.Now()
 		s.join("phone", s.paste)
 		s.Log("pairing:", time.Since(began).Round(time.Millisecond), s.probed())
-		key := s.until(fmt.Sprintf(`return (await import("./api.js")).call("new-unlock-key", {}, { passphrase: %q })`, passphrase))
-		for range 3 {
+		key := s.newUnlockKey()
+		for range 5 {
 			s.Log("by key:", s.startAndRead("unlock-by-key", key), s.probed())
 		}
 		for range 3 {
 			s.Log("by passphrase:", s.startAndRead("unlock", string(passphrase)), s.probed())
 		}
+		for n := 0; n < 5 && *away > 0; n++ {
+			s.Log("a missed edit:", s.fetchMissed(fmt.Sprint("missed ", n)), "ms")
+		}
 	})
+}
+
+func (s *story) newUnlockKey() string {
+	return s.until(fmt.Sprintf(`return (await import("./api.js")).call("new-unlock-key", {}, { passphrase: %q })`, passphrase))
+}
+
+// fetchMissed has the laptop leave an edit in the mailbox and go. It returns the milliseconds from the return of the phone's network until the page has it.
+func (s *story) fetchMissed(path string) string {
+	s.network.cut()
+	s.laptop.Connect()
+	s.set(s.laptop, path, "missed")
+	leave(s.T, s.laptop)
+	s.laptop.Disconnect()
+	time.Sleep(5 * time.Second) // The phone's quick retries are over then.
+	s.network.mend(s.T)
+	return s.until(fmt.Sprintf(`const { call } = await import("./api.js"), began = performance.now();
+		dispatchEvent(new Event("online"));
+		while (!(await call("record", { path: %q }).catch(() => {}))) await new Promise(again => setTimeout(again, 40));
+		return Math.round(performance.now() - began)`, path))
+}
+
+// measureMemory starts the browser afresh for each figure, since it gives little back.
+func (s *story) measureMemory(b *webdriver.PlainWebKit) {
+	report := func(what string) {
+		time.Sleep(5 * time.Second) // It goes on compiling.
+		page, peak, all := b.Memory()
+		s.Logf("%s: the page's process has %d MiB, and had %d; all have %d", what, page, peak, all)
+	}
+	s.join("phone", s.paste)
+	report("paired")
+	key := s.newUnlockKey()
+	for range 3 {
+		s.Open(s.address + "empty")
+		s.holds("true")
+		report("an empty page")
+		s.Open(s.address)
+		report("by key, " + s.unlockAndRead("unlock-by-key", key))
+		s.Open(s.address)
+		report("by passphrase, " + s.unlockAndRead("unlock", string(passphrase)))
+	}
 }
