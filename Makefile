@@ -25,10 +25,11 @@ target = GOOS=$(os) GOARCH=$(arch)
 all: wasm
 	$(build) -o bin/ $(PROGRAMS:%=./cmd/%)
 
-# The browser's device, which the tag webapp embeds in keystead. A quality of 11 is a tenth smaller, and takes minutes.
+# The browser's device, which the tag webapp embeds in keystead. A quality of 11 is an eighth smaller, and takes minutes, so only a release has it.
 wasm:
 	GOOS= GOARCH= go run ./packaging/wasm -quality $(BROTLI_QUALITY) internal/app/webapp/built
 
+dist: BROTLI_QUALITY = 11
 dist: extension $(PLATFORMS:%=dist-%) $(patsubst linux-%,deb-%,$(filter linux-%,$(PLATFORMS)))
 	cd $(DIST) && shasum -a 256 keystead* NOTICES > SHA256SUMS
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/host/publisher"
+	"keystead.example/keystead/internal/host/transport"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/core"
@@ -73,6 +74,9 @@ func (f *Follower) fromServers(ctx context.Context, own *serverlist.List, server
 }
 
 func (f *Follower) fromPublisher(ctx context.Context, fetch editions.Fetch) (validator string, err error) {
+	if !transport.HasSockets {
+		return "", transport.ErrNoSockets
+	}
 	via := f.web()
 	defer via.CloseIdleConnections() // and any whose handshake has outlived its request
 	list, validator, err := publisher.FetchAny(ctx, via, fetch.URLs, fetch.Validator, editionTimeout)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/host/publisher"
+	"keystead.example/keystead/internal/host/transport"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/core"
@@ -44,7 +45,7 @@ func (f *Follower) accuse(c *core.Core) {
 			text, liars = append(text, format.ProofText((&format.Proof{Fault: fault}).Marshal())...), append(liars, fault.Server)
 		}
 	}
-	if liars == nil {
+	if !transport.HasSockets || liars == nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), editionTimeout)

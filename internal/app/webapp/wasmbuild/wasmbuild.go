@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/andybalholm/brotli"
@@ -20,6 +21,21 @@ import (
 // Program is the device's package.
 const Program = "keystead.example/keystead/cmd/keystead-wasm"
 
+// inlining returns the flags that turn it off where little time is spent, which makes the download a ninth smaller.
+// With none at all, the first read of the records takes twice as long (journal/the-web-apps-speed.md).
+func inlining() (flags []string) {
+	for _, cold := range []string{
+		"keystead.example/...", "archive/...", "crypto/tls", "crypto/x509", "encoding/asn1", "encoding/xml", "image/...", "log/...", "net/...", "regexp/...",
+		"github.com/quic-go/...", "github.com/skip2/...", "github.com/tobischo/gokeepasslib/...", "golang.org/x/net/...",
+	} {
+		flags = append(flags, "-gcflags="+cold+"=-l")
+	}
+	for _, hot := range []string{"lists", "names", "proto/crypt", "vault/records", "vault/records/codec"} { // The last match counts.
+		flags = append(flags, "-gcflags=keystead.example/keystead/internal/"+hot+"=")
+	}
+	return flags
+}
+
 // Into writes into a folder what webapp.New needs. quality is Brotli's, from 0 to 11.
 func Into(ctx context.Context, dir string, quality int) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
@@ -27,7 +43,7 @@ func Into(ctx context.Context, dir string, quality int) error {
 	}
 	plain := filepath.Join(dir, "plain.wasm")
 	defer os.Remove(plain) //nolint:errcheck // It is not there after a failure.
-	if _, err := runGo(ctx, "build", "-trimpath", "-buildvcs=false", "-ldflags=-s -w", "-o", plain, Program); err != nil {
+	if _, err := runGo(ctx, slices.Concat([]string{"build", "-trimpath", "-buildvcs=false", "-ldflags=-s -w", "-o", plain}, inlining(), []string{Program})...); err != nil {
 		return err
 	}
 	root, err := runGo(ctx, "env", "GOROOT")
@@ -36,6 +52,9 @@ func Into(ctx context.Context, dir string, quality int) error {
 	}
 	loader, loaderErr := os.ReadFile(filepath.Join(strings.TrimSpace(root), "lib", "wasm", webapp.Loader))
 	program, programErr := os.ReadFile(plain)
+	if programErr == nil {
+		program, programErr = joinSegments(program)
+	}
 	var packed bytes.Buffer
 	w := brotli.NewWriterOptions(&packed, brotli.WriterOptions{Quality: quality, LGWin: 24})
 	_, err = w.Write(program)
