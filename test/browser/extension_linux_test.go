@@ -42,6 +42,7 @@ if (location.pathname === "/taken") addEventListener("load", () => {
 type surfer struct {
 	owner
 	b      *webdriver.Browser
+	files  extension.Files
 	laptop *keystead.Vault
 	vault  string // the address of the extension's page
 	site   string // the tab that he browses in
@@ -60,10 +61,11 @@ func TestTheExtension(t *testing.T) {
 		files["site.js"] = append(files["site.js"], takenOver...)
 		must(0, files.Zip(&packed))
 		b := kind.StartWith(t, serveSites(t), t.TempDir(), packed.Bytes())
-		s := &surfer{owner: owner{t, b}, b: b}
+		s := &surfer{owner: owner{t, b}, b: b, files: files}
 		s.pair(startServers(t, filepath.Join(bin, "keystead-server")))
 		for _, step := range []func(){
-			s.fillALogin, s.fillACode, s.giveStrangersNothing, s.saveANewLogin, s.changeAPassword, s.carryAFile, s.lockOutOfSight, s.stopTheBackground, s.unlockByFingerprint, s.surviveACrash,
+			s.findFields, s.fillALogin, s.fillACode, s.giveStrangersNothing, s.saveANewLogin, s.signInInTwoSteps, s.changeAPassword,
+			s.carryAFile, s.lockOutOfSight, s.stopTheBackground, s.unlockByFingerprint, s.surviveACrash,
 		} {
 			step()
 		}
@@ -76,6 +78,9 @@ func serveSites(t *testing.T) *net.TCPAddr {
 		<input id=trap type=password style="opacity:0"><p><button id=send>Sign in</button></form>`
 	pages := map[string]string{
 		"/login": login, "/upload": login, "/in": "Welcome", "/taken": "",
+		"/name": `<form method=post action=/secret><input id=user name=user></form>`,
+		"/secret": `<dialog id=box><p><input id=password type=password><button id=show onclick="password.type='text'">Show</button>
+			<p><button id=send>Next</button></dialog><script>box.showModal()</script>`,
 		"/code":   `<form><input id=code autocomplete=one-time-code></form>`,
 		"/change": `<div><p><input id=old type=password><p><input id=new type=password><p><input id=again type=password><p><div role=button id=send>Change</div></div>`,
 	}
@@ -173,7 +178,13 @@ func (s *surfer) leaveChooserBy(text string) {
 // has requires the values of all of a frame's fields, joined by commas.
 func (s *surfer) has(values string) {
 	s.Helper()
-	if err := s.b.Is(`[...document.querySelectorAll("input")].map(box => box.value).join()`, values); err != nil {
+	s.is(`[...document.querySelectorAll("input")].map(box => box.value).join()`, values)
+}
+
+// is does not wait.
+func (s *surfer) is(expression string, oneOf ...string) {
+	s.Helper()
+	if err := s.b.Is(expression, oneOf...); err != nil {
 		s.Fatal(err)
 	}
 }
@@ -198,7 +209,7 @@ func (s *surfer) fillALogin() {
 	s.tap("keystead-key")
 	s.b.Enter("/chooser.html")
 	s.sees("Fill in ann")
-	must(0, s.b.Is(`document.querySelector(".note")`, "null"))
+	s.is(`document.querySelector(".note")`, "null")
 	s.b.Enter("www.bank.test")
 	s.has(noLogin) // Even a tap on that button gives the page nothing.
 	s.b.Enter("/chooser.html")
@@ -216,14 +227,14 @@ func (s *surfer) fillACode() {
 	}
 	before := must(kit.OneTimeCode(codeKey, time.Now())).Code
 	s.leaveChooserBy("One-time code of ann")
-	must(0, s.b.Is("code.value", before, must(kit.OneTimeCode(codeKey, time.Now())).Code))
+	s.is("code.value", before, must(kit.OneTimeCode(codeKey, time.Now())).Code)
 }
 
 func (s *surfer) getsNoLogin(site string) {
 	s.Helper()
 	s.openChooser("password")
 	s.sees("The vault has no login for this site")
-	must(0, s.b.Is(`document.querySelector("h2").textContent`, site))
+	s.is(`document.querySelector("h2").textContent`, site)
 	s.leaveChooserBy("Close")
 }
 
@@ -234,7 +245,7 @@ func (s *surfer) giveStrangersNothing() {
 
 	s.visit("http://evil.test/taken")
 	s.holds("document.title")
-	must(0, s.b.Is("document.title", "refused twice"))
+	s.is("document.title", "refused twice")
 	if _, err := s.try(fmt.Sprintf("await fetch(%q, {mode: 'no-cors'})", s.vault)); err == nil {
 		s.Error("a site can load the extension's page")
 	}

@@ -133,3 +133,24 @@ func TestAGeneratedPasswordIsInTheVaultUntilAnotherRecordHasIt(t *testing.T) {
 		}
 	}
 }
+
+func TestEachSideOfAConflictIsAMarkedChoice(t *testing.T) {
+	r := newRig(t)
+	base := must(r.vault.Get("Bank")).Version
+	r.put("Bank", "password", "one")
+	must(r.vault.Put(keystead.Change{Path: "Bank", Base: base, Set: map[string]string{"password": "two"}}))
+	filled := map[string]bool{}
+	for _, choice := range must(r.List(Form{Address: bank, Password: "two"})).List {
+		if choice.Doubt != "conflict" || choice.Side == "" || choice.Saved {
+			t.Errorf("%+v", choice)
+		}
+		filled[must(r.Fill(Form{Address: bank, Choice: &choice})).Password] = true
+		choice.Doubt = ""
+		if _, err := r.Fill(Form{Address: bank, Choice: &choice}); !errors.Is(err, errChanged) {
+			t.Errorf("with no warning it gave %v", err)
+		}
+	}
+	if !filled["one"] || !filled["two"] {
+		t.Error(filled)
+	}
+}

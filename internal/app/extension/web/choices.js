@@ -81,5 +81,10 @@ export function saveCard({ address, login, password }, { list }, end) {
   }
   name.oninput = draw;
   draw();
-  return card(h("h2", {}, "A login for ", siteOf(address)), field("User name", name), options);
+  return card(
+    h("h2", {}, "A login for ", siteOf(address)),
+    field("User name", name),
+    h("details", {}, h("summary", {}, "Show the password"), h("code", {}, named(password))),
+    options,
+  );
 }

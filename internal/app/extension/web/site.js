@@ -47,6 +47,7 @@
   let key;
   /** @type {ReturnType<typeof floating> | undefined} */
   let offer;
+  let redraw = 0;
   /** What the chooser last filled in, which needs no saving. @type {Values} */
   let given = {};
 
@@ -73,7 +74,9 @@
 
   /** @param {boolean} offered */
   function showOffer(offered) {
+    clearTimeout(redraw);
     if (!offered) return offer?.hide();
+    redraw = setTimeout(showOffer, 1000, true); // A site may close the dialog that has it, or replace all of its page.
     const words = Object.assign(document.createElement("span"), { textContent: "Save this login in Keystead?", role: "status" });
     words.style.cssText = `${looks}flex:1`;
     offer ??= floating(
@@ -83,7 +86,10 @@
       button("Not now", "padding:12px 8px", () => send({ ask: "not-now" })),
     );
     const place = "top:8px;right:8px;width:min(400px,100vw - 16px);box-sizing:border-box;align-items:center;gap:8px;padding:8px 8px 8px 14px;";
-    offer.show(document.documentElement, `${place}border-radius:12px;background:#17694f;box-shadow:0 2px 12px #0006;`);
+    offer.show(
+      document.querySelector("dialog:modal") ?? document.documentElement,
+      `${place}border-radius:12px;background:#17694f;box-shadow:0 2px 12px #0006;`,
+    );
   }
 
   /** Notes what a form has as the owner sends it. @param {Element | undefined} from */
