@@ -3,6 +3,7 @@ package keystead
 import (
 	"errors"
 	"io"
+	"path/filepath"
 	"time"
 
 	"keystead.example/keystead/internal/device/backupfile"
@@ -78,7 +79,7 @@ func (v *Vault) NoteFile(f WrittenFile) error {
 	})
 }
 
-// WrittenFiles lists the latest 256 that NoteFile was given, oldest first. A device that was put back has forgotten the later
+// WrittenFiles lists the latest 256 that NoteFile was given, oldest first, and then by their paths alone those in the backup folder. A device that was put back has forgotten the later
 // ones, so replace no export that is not among them. The backups may have values that have since been purged.
 func (v *Vault) WrittenFiles() (files []WrittenFile, err error) {
 	err = v.driver.View(func(c *core.Core) error {
@@ -87,6 +88,10 @@ func (v *Vault) WrittenFiles() (files []WrittenFile, err error) {
 			covered := !f.Backup && c.Replica.Auditor.Compare(own, f.Label) == backup.Covered
 			return WrittenFile{Path: f.Path, Size: f.Size, Modified: time.Unix(0, f.Modified).UTC(), Backup: f.Backup, Covered: covered}
 		})
+		kept := c.Replica.Auditor.Rotation()
+		for _, f := range kept.Files {
+			files = append(files, WrittenFile{Path: filepath.Join(kept.Folder, f.Name), Backup: true})
+		}
 		return nil
 	})
 	return files, err

@@ -95,6 +95,8 @@ const (
 	RemedySyncOrRemove Remedy = "sync-or-remove"
 	// RemedyPurgeHistory: offer PurgeHistory on the records with the most earlier attachments or values.
 	RemedyPurgeHistory Remedy = "purge-history"
+	// RemedyNoteSigner: have the owner write the first 24 digits of that device's ID beside the paper key, then Acknowledge.
+	RemedyNoteSigner Remedy = "note-signer"
 	// RemedyUnlock: call Unlock.
 	RemedyUnlock Remedy = "unlock"
 	// RemedyReviewHeld: show Held, and offer RemoveDevice on that device.
@@ -181,7 +183,8 @@ func VerifyProof(proof []byte) (string, error) {
 var remediesByDetail = map[string]Remedy{
 	findings.PastCut: RemedyAcknowledge, findings.LateKeep: RemedyAcknowledge, findings.FalseKeep: RemedyConfirmOrRemove,
 	findings.ForgottenRemoval: RemedyRemoveAgain, findings.ErasedEarly: RemedySync, findings.Unrefilled: RemedySync, findings.Recovered: RemedyRecover,
-	"servers-outranked": RemedyChangeServers, "servers-undone": RemedyChangeServers,
+	findings.BackupSigner: RemedyNoteSigner,
+	"servers-outranked":   RemedyChangeServers, "servers-undone": RemedyChangeServers,
 }
 
 // remedyFor returns the step with which a finding's Next begins.

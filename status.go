@@ -49,6 +49,11 @@ type Status struct {
 	// NeedsBackup says that only browsers hold the vault, and that this one has made no whole backup, or has changes that its last one,
 	// of over 30 days ago, lacks. An app should urge the owner to make one, or to pair a computer.
 	NeedsBackup bool `json:"needs_backup,omitempty"`
+	// BackupFolder is as given to SetBackupFolder. LastBackup is when the latest whole backup was written there, or nil.
+	// BackupTrouble says why the last try failed, or that a file there has more than this device.
+	BackupFolder  string     `json:"backup_folder,omitempty"`
+	LastBackup    *time.Time `json:"last_backup"`
+	BackupTrouble string     `json:"backup_trouble,omitempty"`
 	// AwaitsUnlock says that some of LocalOnly can be passed on only while the device is unlocked.
 	AwaitsUnlock bool `json:"awaits_unlock,omitempty"`
 	// Conflicts and Held count records and edited fields that await the owner. A locked
@@ -232,6 +237,7 @@ func (v *Vault) Status() (s Status, err error) {
 		}
 		s.Doubts = doubtsOf(c, status.OfReads(c.Lacks()))
 		v.describeBrowsers(c, &s)
+		v.describeBackups(c, &s)
 		s.OldStore = v.driver.OldStore()
 		s.NoRoom = c.Replica.Stock.WaitsForRoom()
 		s.Unconfirmed, s.Erasing = describeErasing(c)

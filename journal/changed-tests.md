@@ -1347,3 +1347,10 @@ Both follow changes of design, and have had no second reader.
 
 The tests of `internal/sync/reach` state its pace, which [has changed](reach.md#one-mailbox-in-each-turn). Five rows of `TestWhatAVisitIsFor` have the new times or answers. The count of 26 visits in a day became a count of reads for each mailbox, which is no higher.
 The peer of `TestAVisitIsRememberedOnlyOnceItHasDoneItsJob` is now in a drawer, so that no turn follows. The limits on idle bytes are as they were. It has had no second reader.
+
+## Retiring, a free name, and a question in `init`
+
+These follow [new commands](retiring.md), and have had no second reader.
+
+- The transcript `names` wants the refusal of a taken name to offer a free one, where it wanted the words "another --name". `TestTerminal` answers the new question about a backup folder.
+- The simulator's check `refused` excuses a device whose own request to retire stands. `erasure` lets a device ask about its own answer to a request, and no longer takes that for confirmed.

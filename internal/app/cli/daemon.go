@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"keystead.example/keystead/internal/app/cli/system"
 	"keystead.example/keystead/internal/app/daemon"
 	"keystead.example/keystead/internal/app/desktop"
+	"keystead.example/keystead/internal/host/storage"
 )
 
 func (a *app) daemonCmd() *cobra.Command {
@@ -41,13 +43,18 @@ func (a *app) daemonCmd() *cobra.Command {
 			}
 			defer stop()
 		}
+		a.keepBackups(&cfg)
 		if notify {
 			go desktop.ShowAlarms(a.ctx, cfg)
 		}
-		return daemon.Run(a.ctx, cfg, passphrase)
+		if err := daemon.Run(a.ctx, cfg, passphrase); !errors.Is(err, storage.ErrErased) {
+			return err
+		}
+		cfg.Options.Logger.Info("stopped, since this device has retired") // That is no failure, after which a service would start again.
+		return nil
 	})
 	cmd.AddCommand(a.command("install", "Start the daemon now and at each login, with its alarms on the desktop", 0, 0, a.installService),
-		a.command("uninstall", "Undo install, and stop that daemon", 0, 0, a.uninstallService))
+		a.command("uninstall", "Undo install, and stop that daemon", 0, 0, a.uninstallService), a.restartCmd())
 	// --notify gets an alarm seen before the next command is run. It is off because a server has no desktop.
 	// `daemon install` turns it on. See journal/desktop.md.
 	cmd.Flags().BoolVar(&notify, "notify", false, "show alarms on the desktop")

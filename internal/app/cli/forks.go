@@ -41,6 +41,10 @@ func (a *app) announce() {
 			if !a.alarmsShown {
 				describe.WriteFinding(os.Stderr, f)
 			}
+		case f.Remedy == keystead.RemedyNoteSigner:
+			if !f.Acknowledged && withNotices {
+				console.Say("notice: %s Then run `keystead forks ack %s`", f.What, f.ID)
+			}
 		case isAnnouncement(f) && !f.Acknowledged && withNotices:
 			console.Say("notice: %s", f.What)
 			notices = append(notices, f.ID)

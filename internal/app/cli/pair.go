@@ -90,6 +90,7 @@ func (a *app) initCmd() *cobra.Command {
 		if os.Getenv(console.EnvPassphraseFile) == "" { // A script that was started from a terminal must not begin to wait.
 			a.askWordsBack(key)
 		}
+		a.offerBackups()
 		return nil
 	})
 	device.register(a, cmd, true)

@@ -215,7 +215,7 @@ func (a *app) configCmd() *cobra.Command {
 		if name == "proxy" {
 			return a.applyProxy(dir)
 		}
-		console.Say("saved; a running daemon takes it up when it is restarted")
+		console.Say("saved; a running daemon takes it up when it is restarted (`keystead daemon restart`)")
 		return nil
 	}
 	cmd := a.command("config", "Show or change this device's settings", 0, 0, func([]string) error {
@@ -236,9 +236,15 @@ func (a *app) configCmd() *cobra.Command {
 	})
 	cmd.AddCommand(
 		a.command("set NAME VALUE", "Save a setting", 2, 2, func(args []string) error {
+			if args[0] == backupFolder {
+				return a.setBackupFolder(args[1])
+			}
 			return update(args[0], func(saved map[string]string) { saved[args[0]] = args[1] })
 		}),
 		a.command("unset NAME", "Return a setting to its default", 1, 1, func(args []string) error {
+			if args[0] == backupFolder {
+				return a.setBackupFolder("")
+			}
 			return update(args[0], func(saved map[string]string) { delete(saved, args[0]) })
 		}))
 	return cmd

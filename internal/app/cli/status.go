@@ -45,11 +45,11 @@ func (a *app) statusCmd() *cobra.Command {
 			if missing && status.LocalOnly == status.Unchecked {
 				return cmp.Or(err, describe.Unshown(status))
 			}
-			return cmp.Or(err, localOnly(status), describe.UnsentRemovals(status), describe.Unshown(status))
+			return cmp.Or(err, localOnly(status), describe.UnsentRemovals(status), describe.Unshown(status), failingBackups(status))
 		}
 		return nil
 	})
-	cmd.Flags().BoolVar(&check, "check", false, "also read the whole store; exit 1 if it is damaged, 4 if an edit or a removal is local-only, or 7 if this device knows that it may be out of date")
+	cmd.Flags().BoolVar(&check, "check", false, "also read the whole store; exit 1 if it is damaged or backups are failing, 4 if an edit or a removal is local-only, or 7 if this device knows that it may be out of date")
 	return cmd
 }
 
@@ -91,6 +91,7 @@ func (a *app) printStatus(s keystead.Status) {
 	a.line("daemon:     %s", running)
 	a.line("head:       %s (%s)", s.Fingerprint, prose.ShortID(s.Head))
 	a.line("local-only: %s", prose.Count(s.LocalOnly, "edit"))
+	a.printBackups(s)
 	a.printWaiting(s)
 	a.printErasing(s)
 	if days := a.erasedDays(); days > 0 {
@@ -113,7 +114,7 @@ func (a *app) printStatus(s keystead.Status) {
 func (a *app) printMembership() error {
 	findings, err := ask(a, ops.Findings)
 	findings = slices.DeleteFunc(findings, func(f keystead.Finding) bool {
-		return !isAnnouncement(f) || time.Since(f.Last) > describe.RecentMembership
+		return !isAnnouncement(f) || f.Remedy == keystead.RemedyNoteSigner || time.Since(f.Last) > describe.RecentMembership
 	})
 	if len(findings) > 0 {
 		a.line("")

@@ -120,6 +120,11 @@ func TestTerminal(t *testing.T) {
 	term.secret("Choose a passphrase", "horse\n")
 	term.secret("Once more", "horse\n")
 	term.readPaperBack()
+	term.expect("Folder for backups")
+	if _, err := term.pty.WriteString("~/backups\n"); err != nil {
+		t.Fatal(err)
+	}
+	term.expect("signs its backups as")
 	term.exits(0)
 	if _, err := os.Stat(filepath.Join(home, ".local/share/keystead/device")); err != nil {
 		t.Errorf("the default folder: %v", err)

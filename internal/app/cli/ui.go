@@ -18,6 +18,7 @@ func (a *app) uiCmd() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		a.keepBackups(&cfg)
 		server, err := page.Listen(a.ctx, page.Config{
 			Daemon: cfg, ClearClipboard: clearLater, SetUp: func(work func(func() error) error) error { return a.withSettings(cfg.Options.Dir, work) },
 		})

@@ -7,8 +7,6 @@ import (
 	"io"
 	"net"
 	"sync"
-
-	"keystead.example/keystead/internal/host/storage"
 )
 
 // Run keeps the vault open and connected until ctx ends. If passphrase is not
@@ -38,9 +36,6 @@ func Run(ctx context.Context, cfg Config, passphrase []byte) error {
 		}
 		if err == nil {
 			err = h.reside(ctx, passphrase)
-		}
-		if errors.Is(err, storage.ErrErased) { // No service manager should start it again.
-			break
 		}
 		if err != nil && ctx.Err() == nil {
 			return err

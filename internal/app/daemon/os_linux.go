@@ -27,3 +27,12 @@ func shortAlias(dir string) (alias string, release func(), err error) {
 // ProtectMemory keeps this process's memory out of core dumps, and away from
 // debuggers run by the same user.
 func ProtectMemory() error { return unix.Prctl(unix.PR_SET_DUMPABLE, 0, 0, 0, 0) }
+
+// peerProcess is 0 for a process in a namespace that this one cannot see.
+func peerProcess(fd uintptr) (int, error) {
+	cred, err := unix.GetsockoptUcred(int(fd), unix.SOL_SOCKET, unix.SO_PEERCRED)
+	if err != nil {
+		return 0, err
+	}
+	return int(cred.Pid), nil
+}

@@ -110,6 +110,15 @@ func (s Service) Install(ctx context.Context, program string) error {
 	return err
 }
 
+// Restart starts the service anew. Its unit, and the environment in that, stay as they are unless it runs another program.
+func (s Service) Restart(ctx context.Context, program string) error {
+	unit, err := os.ReadFile(filepath.Join(s.units, s.Name))
+	if err != nil || !strings.Contains(string(unit), quoted(":"+program)) {
+		return s.Install(ctx, program)
+	}
+	return systemctl(ctx, "restart", s.Name)
+}
+
 // Uninstall stops and removes it.
 func (s Service) Uninstall(ctx context.Context) error { return s.remove(ctx, s.installed) }
 

@@ -25,7 +25,7 @@ var plain = actions{
 		ops.MoveVersion.Row, ops.ArchiveVersion.Row, ops.DeleteVersion.Row, ops.EmptyTrash.Row, ops.DetachVersion.Row, ops.Generate.Row,
 		ops.Resolve.Row, ops.Discard.Row,
 		ops.Sync.Row, ops.LastSync.Row, ops.Doctor.Row, ops.Acknowledge.Row, ops.PlanRemoval.Row, ops.PlanRenewal.Row,
-		ops.SearchPaths.Row, ops.RecentChanges.Row, ops.Undo.Row,
+		ops.SearchPaths.Row, ops.RecentChanges.Row, ops.Undo.Row, ops.CancelRetiring.Row,
 	},
 	map[string]action{
 		"events": typed((*call).events), "answer": typed((*call).answer), "start": typed((*call).start),
@@ -45,7 +45,7 @@ var plain = actions{
 
 // guarded actions need the passphrase again, since what they do outlasts a minute at somebody's unlocked screen.
 var guarded = actions{
-	ops.Allowed{ops.OverruleDevice.Row, ops.ApproveDevice.Row, ops.ConfirmRemoval.Row, ops.Unpurge.Row},
+	ops.Allowed{ops.OverruleDevice.Row, ops.ApproveDevice.Row, ops.ConfirmRemoval.Row, ops.Unpurge.Row, ops.RenameDevice.Row, ops.Retire.Row, ops.ConfirmRetirement.Row},
 	map[string]action{
 		"invite": typed((*call).invite), "remove": typed((*call).remove), "renew": typed((*call).renew),
 		"allow": typed(decide(true)), "export": typed((*call).export), "set-servers": typed((*call).setServers),

@@ -59,6 +59,8 @@ interface Device extends Named {
   added_by: string;
   removed_by: string;
   renewed?: boolean;
+  retirement?: "asked" | "unconfirmed" | "confirmed";
+  names_in_doubt?: string[];
   pending: List<string>;
   last_heard: string | null;
   behind: number;
@@ -84,7 +86,7 @@ interface Finding {
   has_proof: boolean;
   acknowledged: boolean;
 }
-type Unconfirmed = { id: string; signer: Named; signer_out: boolean; new_keys: boolean; removes: Named[]; what: string };
+type Unconfirmed = { id: string; signer: Named; signer_out: boolean; new_keys: boolean; retired?: boolean; removes: Named[]; what: string };
 type ApprovalOption = { Path: string; User: string; Doubt: string };
 type Approval = {
   ID: string;
@@ -112,6 +114,9 @@ interface Overview {
   no_room: boolean;
   in_browsers_only?: number;
   needs_backup?: boolean;
+  backup_folder?: string;
+  last_backup: string | null;
+  backup_trouble?: string;
   unconfirmed: List<Unconfirmed>;
   erasing: { what: string; overdue: boolean } | null;
   alarms: List<Finding>;
@@ -226,6 +231,10 @@ interface Actions {
   unpurge: [{ paperKey: string; since?: string; devices?: string[]; purgedBy: string[]; paths: string[]; dryRun: boolean }, Unpurged];
   "approve-device": [string, Nothing];
   "confirm-removal": [string, Nothing];
+  "rename-device": [{ from: string; to: string }, Nothing];
+  retire: [string, Named];
+  "cancel-retiring": [Nothing, Nothing];
+  "confirm-retirement": [string, Nothing];
   "plan-renewal": [string, RenewalPlan];
   renew: [NewDevice & { keepOld: boolean; anyway: boolean }, Nothing];
   allow: [{ id: string; path: string }, Nothing];

@@ -132,6 +132,10 @@ func (d *Device) hold(vault *keystead.Vault, unlocked bool) {
 		defer d.holding.Unlock()
 		if d.current.Load() == h { // It has closed by itself, as when the browser has cleared the site.
 			_, err := vault.Status()
+			if errors.Is(err, keystead.ErrNoVault) { // It has retired.
+				d.release(page.Event{Phase: "new"})
+				return
+			}
 			d.release(page.Event{Phase: "stopped", Problem: cmp.Or(err, keystead.ErrClosed).Error()})
 		}
 	}()

@@ -130,6 +130,9 @@ type Replica struct {
 	wasInformed bool            // at the last Upkeep
 	lastOutlook contact.Outlook // at the last Upkeep
 
+	followed     format.DeviceID // the keys for which followKeys has run
+	backupFolder string
+
 	unlocked
 
 	// The parts, the lowest first. See connectParts.

@@ -42,7 +42,7 @@ var advice = []Failure{
 	{daemon.ErrPairing, Error, "confirm the check code on the inviting device, or interrupt the join; then try again"},
 	{keystead.ErrDropsRemoval, Error, "if that device is not in your hands, run `keystead devices remove ID --paper` on the inviting device first; if it is, run `keystead join --drop-removals`"},
 	{keystead.ErrSigner, Error, "a thief may have replaced the file, so try another backup; a device also gets a new ID from `renew`, `recover` and pairing again"},
-	{daemon.ErrVersion, Error, "restart the daemon"},
+	{daemon.ErrVersion, Error, "run `keystead daemon restart`"},
 	{daemon.ErrNotOwner, Error, "run keystead as the user who owns the folder"},
 	{daemon.ErrSilent, Error, "resume or restart that process"},
 	{daemon.ErrInterrupted, Error, "a change is saved whole or not at all; `keystead log` shows which, and the command can be run again"},

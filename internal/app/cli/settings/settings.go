@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -27,10 +28,11 @@ var valueForms = map[string]string{
 // Settings are this device's own choices. Each has one name, as a flag, in
 // KEYSTEAD_NETWORK and in the settings file, and the first of those wins.
 type Settings struct {
-	Network     keystead.Network
-	ServersOnly bool
-	AlwaysOn    bool
-	AutoLock    time.Duration
+	Network      keystead.Network
+	ServersOnly  bool
+	AlwaysOn     bool
+	AutoLock     time.Duration
+	BackupFolder string
 	// These are for the daemon's own server.
 	Serve                 string
 	Advertise, ServeFlags []string
@@ -70,6 +72,9 @@ func (s *Settings) Flags() *pflag.FlagSet {
 	s.set.StringVar(&s.Serve, "serve", "", "have the daemon also run a private relay and mailbox for this vault at this `address`, such as :7443")
 	s.set.StringSliceVar(&s.Advertise, "advertise", nil, "the `host`, or host:port, at which that server is reached from outside; may be repeated")
 	s.set.StringSliceVar(&s.ServeFlags, "serve-flag", nil, "a further `flag` for that server, such as --acme; may be repeated")
+	// backup-folder saves the vault of an owner who loses every device. It is unset because only he knows of a second disk.
+	// Set it on at least one device. It is read from the file alone. See journal/backups-that-happen.md.
+	s.set.StringVar(&s.BackupFolder, "backup-folder", "", "have the daemon keep rotating backups in this `folder`")
 	return s.set
 }
 
@@ -113,6 +118,9 @@ func (s *Settings) Check() error {
 	}
 	if s.Serve != "" && n.NoServers {
 		return errors.New("serve cannot be combined with no-servers")
+	}
+	if s.BackupFolder != "" && !filepath.IsAbs(s.BackupFolder) {
+		return errors.New("backup-folder must be an absolute path")
 	}
 	if s.AutoLock < 0 {
 		return errors.New("auto-lock cannot be negative")

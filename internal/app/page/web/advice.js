@@ -32,6 +32,7 @@ const remedies = {
   "check-network": "This network or that server is in the way. Try another network.",
   "check-disk": "Free some space on this device. If that does not help, export your records under Tools, and pair it again.",
   upgrade: "Update Keystead on the device that is behind. If that one is gone, remove it under Devices.",
+  "note-signer": "Write that ID beside your paper key.",
   "set-clock": "Set the right time on both devices. Sync works meanwhile.",
 };
 

@@ -51,6 +51,7 @@ export function banners(o, inReview) {
     { tone: "alarm", text: o.fault && `This device cannot save: ${o.fault}` },
     ofDoubts(doubts(o)),
     { tone: "warning", text: o.needs_backup ? "Only browsers hold this vault, and they can clear it. Back up under Tools, or pair a computer." : "" },
+    { tone: "warning", text: o.backup_trouble ? `Backups are failing: ${o.backup_trouble}` : "" },
     { tone: "warning", text: o.no_room ? "Attachments wait until there is more room on the disk. Passwords go on syncing." : "" },
     {
       tone: "info",

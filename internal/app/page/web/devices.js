@@ -4,6 +4,7 @@ import { forTerminal, remedyInWords, withoutCommands } from "./advice.js";
 import { call, deadline } from "./api.js";
 import { ask, button, tell } from "./controls.js";
 import { badge, commands, h, hint, keep, named, note, p, row, since } from "./dom.js";
+import { leavingButtons, leavingHints } from "./leaving.js";
 import { approve, overrule, pairAgain, remove, renew } from "./membership.js";
 import { pair } from "./pair.js";
 import { lastChanges } from "./recent.js";
@@ -69,13 +70,15 @@ function deviceLine(d) {
           `In a browser${d.browser.origin && `, from ${d.browser.origin}`}. `,
           !d.persistent && "That may clear it at any time, so its copy makes no edit synced.",
         ),
+      leavingHints(d),
       d.not_upgraded && hint("It needs a newer Keystead, and hears of no removal until then."),
       d.clock_skew_ns !== 0 && hint(`Its clock is ${d.clock_skew_ns > 0 ? "ahead of" : "behind"} this device's.`),
     ),
-    d.self && (d.state === "paired" ? button("New keys", renew, "quiet") : pairAgain()),
+    d.self && row(leavingButtons(d), d.state === "paired" ? button("New keys", renew, "quiet") : pairAgain()),
     !d.self &&
       row(
         d.state === "suspended" && button("Approve", () => approve(d)),
+        leavingButtons(d),
         removed && !d.renewed && lastChanges(d),
         removed ? button("Use the paper key", () => overrule(d), "quiet") : button("Remove", () => remove(d)),
       ),
@@ -109,6 +112,7 @@ function connectionLine({ name, up, error }) {
 /** @returns {View} */
 export function devicesView() {
   const card = () => h("div", "card lined");
+  const backups = h("div", {});
   const [notes, devices, fingerprint, browsers, paths, changes] = [h("div", "stack"), card(), h("code"), card(), card(), card()];
   /** @template Item @param {HTMLElement} parent @param {List<Item>} items @param {(item: Item) => HTMLElement} draw @param {string} none */
   const list = (parent, items, draw, none) =>
@@ -121,6 +125,7 @@ export function devicesView() {
       notes,
       h("h2", "unseen", "Your devices"),
       devices,
+      backups,
       hint("Devices that are in step show the same words: ", fingerprint),
       hasCommand && [h("h2", {}, "Browsers"), browsers],
       h("div", "spread", h("h2", {}, "Connections"), button("Find what is in the way", diagnose, "quiet")),
@@ -144,10 +149,18 @@ export function devicesView() {
         o.devices.toSorted((a, b) => rank(a) - rank(b)),
         deviceLine,
       );
+      keep(backups, o.last_backup ? [{ last: o.last_backup, folder: o.backup_folder ?? "" }] : [], ({ last, folder }) =>
+        hint("Last backed up ", since(last), ", in ", named(folder)),
+      );
       keep(fingerprint, [o.fingerprint], (words) => h("span", {}, words));
       list(browsers, o.browsers, browserLine, o.browsers_fault || "None fills in your logins. To set that up, run `keystead browser install`.");
       list(paths, connections(o), connectionLine, "None at the moment.");
-      list(changes, o.changes, (f) => h("div", "line spread", h("span", {}, f.what), hint("heard ", since(f.last))), "None yet.");
+      list(
+        changes,
+        o.changes?.filter((f) => f.remedy !== "note-signer") ?? [],
+        (f) => h("div", "line spread", h("span", {}, f.what), hint("heard ", since(f.last))),
+        "None yet.",
+      );
     },
   };
 }

@@ -4,6 +4,7 @@ import { forTerminal, remedyInWords } from "./advice.js";
 import { call, download } from "./api.js";
 import { ask, button, toast } from "./controls.js";
 import { badge, h, hint, named, note, p, row, since } from "./dom.js";
+import { retiredCard } from "./leaving.js";
 import { approve, overrule, pairAgain, remove, renew } from "./membership.js";
 import { lastChanges } from "./recent.js";
 import { syncNow } from "./sync.js";
@@ -99,7 +100,9 @@ export function findingCard(f, devices, go) {
   const acknowledge = () => call("acknowledge", f.id);
   const dismiss = () =>
     ask("Dismiss this alarm?", { body: p("That mends nothing. It shows again only if it happens again."), submit: "Dismiss", run: acknowledge });
+  const ofSigner = f.remedy === "note-signer";
   function ending() {
+    if (ofSigner) return button("I have written it down", acknowledge, "primary");
     if (f.kind === "membership" || f.kind === "equivocation") {
       const isDealtWith = devices.some((d) => d.id === f.device_ids?.[0] && d.state === "removed" && !d.renewed);
       return [button("It was me", acknowledge), isDealtWith && button("It was not, and I have removed that device", acknowledge)];
@@ -110,7 +113,11 @@ export function findingCard(f, devices, go) {
   return h(
     "section",
     `card stack finding ${f.severity}`,
-    row(badge(f.severity, f.severity === "info" ? "notice" : f.severity), h("h2", {}, titles.get(f.kind) ?? f.kind), hint(since(f.last))),
+    row(
+      badge(f.severity, f.severity === "info" ? "notice" : f.severity),
+      h("h2", {}, ofSigner ? "An ID to write down" : (titles.get(f.kind) ?? f.kind)),
+      hint(since(f.last)),
+    ),
     p(f.what),
     h(
       "dl",
@@ -127,6 +134,7 @@ export function findingCard(f, devices, go) {
 
 /** @param {Unconfirmed} u @param {string[]} notices the findings for which it stands */
 export function unconfirmedCard(u, notices) {
+  if (u.retired) return retiredCard(u);
   /** @param {{passphrase: string}} given */
   async function run(given) {
     await call("confirm-removal", u.id, given);

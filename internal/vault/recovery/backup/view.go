@@ -15,6 +15,8 @@ type View interface {
 	HasRecent(now time.Time) bool
 	NoteFile(f File)
 	NoteMade(m Made)
+	Rotation() Rotation
+	Supersedes(own, later, earlier Label) bool
 	TakeLeftNote() []status.Lack
 	WriterLacked() ([]status.Lack, error)
 }

@@ -1,0 +1,123 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/exit"
+	"keystead.example/keystead/internal/app/cli/progress"
+	"keystead.example/keystead/internal/app/cli/prose"
+	"keystead.example/keystead/internal/app/cli/settings"
+	"keystead.example/keystead/internal/app/cli/system"
+	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/app/ops"
+	"keystead.example/keystead/internal/device/rotation"
+)
+
+const backupFolder = "backup-folder"
+
+// setBackupFolder saves the setting once the folder is known to work, and makes the first backup, so that the owner sees any trouble.
+func (a *app) setBackupFolder(folder string) (err error) {
+	if folder != "" {
+		if folder, err = filepath.Abs(folder); err != nil {
+			return err
+		}
+	}
+	_, err = call(a, ops.SetBackupFolder, folder)
+	noVault := errors.Is(err, keystead.ErrNoVault)
+	if noVault && folder != "" {
+		err = rotation.Prepare(folder, a.folder)
+	}
+	if err != nil && !errors.Is(err, keystead.ErrNoVault) {
+		return fmt.Errorf("set the backup folder: %w", err)
+	}
+	err = settings.Update(a.folder, func(saved map[string]string) {
+		if saved[backupFolder] = folder; folder == "" {
+			delete(saved, backupFolder)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	if folder == "" {
+		console.Say("saved; no more backups are made, and those that there are stay")
+		return nil
+	}
+	if noVault {
+		console.Say("saved; the daemon keeps backups there once this folder has a vault")
+		return nil
+	}
+	p := progress.Start("backing up")
+	_, err = ask(a, ops.RotateBackups)
+	if p.Stop(); err != nil {
+		return fmt.Errorf("the setting is saved, but: %w", err)
+	}
+	console.Say("backed up in %s; the daemon keeps that up to date%s", folder, prose.When(!a.client.ViaDaemon(), " once it runs (`keystead daemon install`)"))
+	return nil
+}
+
+// offerBackups follows init, which has succeeded whatever comes of this.
+func (a *app) offerBackups() {
+	const later = "`keystead config set backup-folder DIR` has the daemon keep backups; without one, to lose your only device is to lose the vault."
+	// A script that was started from a terminal must not begin to wait.
+	for os.Getenv(console.EnvPassphraseFile) == "" && system.IsTerminal(os.Stdin) && system.IsTerminal(os.Stdout) {
+		folder, err := a.console.ReadAnswer("Folder for backups, best on another disk or in a cloud (Enter alone skips this):")
+		if err != nil || folder == "" {
+			break
+		}
+		if home, err := os.UserHomeDir(); err == nil && strings.HasPrefix(folder, "~/") { // No shell has seen it.
+			folder = filepath.Join(home, folder[2:])
+		}
+		if err = a.setBackupFolder(folder); err == nil {
+			return
+		}
+		console.Warn("%v", err)
+	}
+	console.Say(later)
+}
+
+// keepBackups has a daemon do that whenever it has the vault open. It reads the file anew each time, since `config set` applies at once.
+func (a *app) keepBackups(cfg *daemon.Config) {
+	before, dir := cfg.Opened, cfg.Options.Dir
+	cfg.Opened = func(open context.Context, v *keystead.Vault) error {
+		saved, err := settings.Read(dir)
+		if err != nil {
+			return err
+		}
+		go v.KeepBackups(open, saved[backupFolder])
+		if before == nil {
+			return nil
+		}
+		return before(open, v)
+	}
+}
+
+func (a *app) printBackups(s keystead.Status) {
+	switch {
+	case s.BackupFolder == "":
+		a.line("backups:    off (`keystead config set backup-folder DIR`)")
+	case s.LastBackup == nil:
+		a.line("backups:    none yet in %s", s.BackupFolder)
+	default:
+		a.line("backups:    last %s (%s ago) in %s%s", prose.Stamp(*s.LastBackup), prose.Span(time.Since(*s.LastBackup)), s.BackupFolder,
+			prose.When(!a.client.ViaDaemon(), "; only the daemon makes more"))
+	}
+	if s.BackupTrouble != "" {
+		a.line("            failing: %s", s.BackupTrouble)
+	}
+}
+
+// failingBackups is for `status --check`.
+func failingBackups(s keystead.Status) error {
+	if s.BackupTrouble == "" {
+		return nil
+	}
+	return exit.WithHint(errors.New("backups are failing: "+s.BackupTrouble), "the daemon tries again by itself")
+}
