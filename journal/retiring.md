@@ -32,6 +32,9 @@ A removed device gets a dismissal and no statement, so the removal itself has to
 Saves are refused while the request stands, since one that crossed the removal would be stranded. `--cancel` ends that, and is how the last two devices get out of waiting for each other.
 A wrong guess: we first expected the leaver to refuse whenever a plain removal had crossed the answer. In 1 of 30 seeds it heard only the answer, and nothing can tell it more. The edit is then held on the heir, and is not lost.
 
+A trial with real processes found one dead end. A NAS that ran the vault's only servers was removed while its `retire` was not waiting, and never heard: its heir leaves a removed device's servers at once.
+To keep visiting those would add a state to every device, for a server that is about to go. So such a device is told to set others first.
+
 ## Purges
 
 Erased history is each device's own. To refuse whenever the leaver can undo any purge is simplest, but would teach the owner to type `purge --now` without thought.
@@ -42,6 +45,8 @@ The price is that an heir which erased while locked does not sign either, althou
 
 The vault's file is first renamed, and whoever locks the folder next deletes the rest. To delete the small files first would leave a store without its tail, which passes for a restored one.
 Nothing is overwritten: that does nothing on flash, and would ruin a backup that is a hard link.
+
+`retire` was killed at random moments of up to 0.3 s, in 24 retirements with a local-only edit and attachment each, half of them beside a daemon. It took 1 to 38 runs, and nothing was lost. Three folders kept an empty lock file.
 
 ## The confirmation
 

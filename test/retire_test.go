@@ -146,6 +146,18 @@ func TestRetiring(t *testing.T) {
 		w.refuses(w.retire(old), keystead.ErrSolePurges)
 		w.ok(errors.Join(old.ForgetPurged(), w.retire(old)))
 	})
+	subtest(t, "the vault's only servers are a refusal", func(t *testing.T) {
+		w := newWorld(t, 1, 1)
+		own := w.list
+		w.list = nil
+		nas := w.create("nas")
+		w.ok(nas.SetOwnServers(own))
+		nas.Connect()
+		w.converge(nas, w.pair(nas, w.blank(), "laptop"))
+		if err := w.retire(nas); err == nil || !strings.Contains(err.Error(), "only servers") {
+			w.Fatalf("the error is %v", err)
+		}
+	})
 	subtest(t, "a browser does not take over", func(t *testing.T) {
 		w := newWorld(t, 1, 1)
 		old, browser := w.fleet(1)[0], w.blank()

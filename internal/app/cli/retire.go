@@ -35,7 +35,11 @@ func (a *app) retireCmd() *cobra.Command {
 			return a.cancelRetiring()
 		}
 		err := a.retire(yes, timeout)
-		if err != nil && !errors.Is(err, storage.ErrErased) { // With that, opening the folder has finished what an earlier run began.
+		switch {
+		case errors.Is(err, storage.ErrErased): // Opening the folder has finished what an earlier run began.
+		case errors.Is(err, keystead.ErrNoVault): // No success, since a mistyped folder must not pass for an erased one.
+			return exit.WithHint(err, "if an earlier run has retired it, delete what is left of that folder; otherwise --dir picks another")
+		case err != nil:
 			return err
 		}
 		return a.clearFolder()

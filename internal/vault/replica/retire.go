@@ -26,8 +26,10 @@ var (
 	ErrNotHandedOver = errors.New("some edits are on no other device, or only in browsers")
 	ErrSolePurges    = errors.New("this device may be the only one that could undo some purges")
 	ErrHostsBrowsers = errors.New("a paired browser gets its code from this device")
-	ErrUnanswered    = errors.New("no other device has signed this one's removal yet")
-	errNotAsked      = errors.New("this device has not asked to be retired")
+	errOnlyServers   = errors.New("the vault's only servers are this device's, and its removal could not come through those: " +
+		"set a server list, or stop serving with `keystead config unset serve`, `keystead daemon restart` and `keystead servers own --none`")
+	ErrUnanswered = errors.New("no other device has signed this one's removal yet")
+	errNotAsked   = errors.New("this device has not asked to be retired")
 )
 
 // Retiring reports whether this device's request stands. Saves and pairings are then refused, since they could cross its removal.
@@ -63,6 +65,8 @@ func (r *Replica) checkLeaver() (purges []format.Digest, err error) {
 		return nil, ErrNoHeir
 	case hosted != nil:
 		return nil, fmt.Errorf("%w: %q", ErrHostsBrowsers, hosted[0].Name)
+	case r.isOnlyServer():
+		return nil, errOnlyServers
 	}
 	notes, err := r.eraser.Purges()
 	if err != nil {
@@ -80,6 +84,12 @@ func (r *Replica) checkLeaver() (purges []format.Digest, err error) {
 		return nil, ErrNotHandedOver
 	}
 	return purges, nil
+}
+
+// isOnlyServer reports whether the vault would be left with no server. The heir leaves a removed device's at once.
+func (r *Replica) isOnlyServer() bool {
+	offers := r.places.OwnServers()
+	return r.editions.Servers() == nil && len(offers) == 1 && offers[0].Act.Author == r.local.ID
 }
 
 // folderBegan returns the time of the pairing from which a device's folder comes, through any renewals and copies.
