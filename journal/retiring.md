@@ -41,6 +41,9 @@ Erased history is each device's own. To refuse whenever the leaver can undo any 
 So the request lists the purges, and an heir signs only if it can undo each. The leaver refuses at once where no heir could: for a purge from before every other device, or one that it erased while locked and cannot name.
 The price is that an heir which erased while locked does not sign either, although it probably has the values. Its notes do not tell that from having missed them.
 
+The simulator has 11 scenarios of retiring, and checks each erasure against the other disks. With one guard taken out at a time, they caught a retiring heir, a leaver that skips its own check, and a removal that confirms itself.
+The heir's check of its holdings went uncaught by itself, since a device that lacks something also has a doubt; without both, three scenarios failed. Nor did any need the check that the heir is paired, since a leaver does not listen to one that is not.
+
 ## Erasing
 
 The vault's file is first renamed, and whoever locks the folder next deletes the rest. To delete the small files first would leave a store without its tail, which passes for a restored one.
