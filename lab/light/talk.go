@@ -336,8 +336,10 @@ func (d *device) callPeers() {
 		return
 	}
 	lags := d.clock.Within(d.changedAt, tuning.CallLagging) && d.anyPeer(func(p *peer) bool { return isAway(p) && d.owes(p) })
+	differs := func(p *peer) bool { return isAway(p) && (d.owes(p) || d.held.lacks(p.held) > 0) }
+	byRelay := d.relayOpen() && !d.clock.Within(d.changedAt, tuning.CallLagging) && !d.anyPeer(differs)
 	for i := range d.paths {
-		if p := &d.paths[i]; p.open && p.hushedUntil <= d.clock.Now && (!p.standby || lags && p.Role == wire.Relay) {
+		if p := &d.paths[i]; p.open && p.hushedUntil <= d.clock.Now && (!byRelay || p.Role == wire.Relay) && (!p.standby || lags && p.Role == wire.Relay) {
 			d.call(p, called)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/knownbug"
+	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/testrun"
 )
 
@@ -48,6 +49,24 @@ func TestIdleCostsOfTheOuterMailboxes(t *testing.T) {
 					t.Error(over)
 				}
 			})
+		}
+	}
+}
+
+// Long after the last change, a sleeper that lacks nothing is called by the relays alone.
+func TestASleeperIsCalledByMailboxOnlyIfItLacksSomething(t *testing.T) {
+	t.Parallel()
+	for edit, want := range map[string]bool{"": false, "set B bank\n": true} {
+		w := newWorld(t.Context(), 1, maxEvents, nil)
+		if failure := w.run("setup datagrams\nvault A B\nstop A\ncrash B\n" + edit + "idle").Failure; failure != nil {
+			t.Fatal(failure)
+		}
+		called := map[wire.Role]bool{}
+		for path := range w.device("B").idleness.calls {
+			called[path.Role] = true
+		}
+		if !called[wire.Relay] || called[wire.Mailbox] != want {
+			t.Errorf("after %q it called by %v", edit, called)
 		}
 	}
 }

@@ -17,7 +17,7 @@ type rhythm struct {
 	overheard, beaten bool
 }
 
-// overhear follows a token that has come. Two that are a beat apart are another device's calls for an absent peer, and wake the radio anyway.
+// overhear follows a token that has come, or has gone by a connection. Two that are a beat apart are calls for an absent peer, and wake the radio anyway.
 func (c *Courier) overhear() {
 	gap := c.now - c.tokenAt
 	c.tokenAt, c.overheard = c.now, c.overheard || gap > askEvery-freshFor && gap <= askEvery

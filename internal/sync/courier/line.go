@@ -117,7 +117,9 @@ func (c *Courier) Send(path wire.Path, message wire.Message) {
 	switch {
 	case l == nil || !l.open:
 	case l.conn >= opening:
-		c.write(l, message)
+		if c.write(l, message); isToken(message) {
+			c.overhear()
+		}
 	case isRead || isCheckIn(message):
 		// Only a device that is leaving sends a second before the first is answered, and it awaits neither.
 		l.request, l.flight = message, nil

@@ -21,7 +21,8 @@ const (
 	// renewEvery keeps deposits from expiring, and lets devices that have no edits hear each other before either is stale.
 	renewEvery = 24 * time.Hour
 	// stay is how long the paths stay open after their work, for the next edit or a peer's answer.
-	stay = 30 * time.Second
+	// After a glance that is only for a peer whose clock differs a little.
+	stay, glanceStay = 30 * time.Second, 10 * time.Second
 	// probeAfter is how long a device that reaches no server at all takes the fault to be its own network's.
 	// It leaves the outer mailboxes time to keep the promise of 30 seconds, if the fault is the servers'.
 	probeAfter = 8 * time.Second
@@ -133,6 +134,13 @@ func (v *Visitor) Deadline() time.Duration {
 	case v.need == None || v.working:
 		return 0
 	}
+	return v.endsAt()
+}
+
+func (v *Visitor) endsAt() time.Duration {
+	if v.need == Glance {
+		return v.doneAt + glanceStay
+	}
 	return v.doneAt + stay
 }
 
@@ -170,7 +178,7 @@ func (v *Visitor) Step(f Facts, memory Memory) (_ Memory, begun bool) {
 		if v.working, v.doneAt = false, f.Now; f.Online {
 			return v.began, false
 		}
-	case v.working || f.Hurry || f.Now < v.doneAt+stay:
+	case v.working || f.Hurry || f.Now < v.endsAt():
 	case v.stranded && f.Online:
 		v.need = Write // The outer mailboxes are all that it has.
 	default:

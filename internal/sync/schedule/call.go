@@ -248,8 +248,9 @@ func (cl *calling) repeatByMailbox(peers []*peer.Peer) {
 // call asks some peers, on every path, to greet this device. It skips a path where other devices call them all.
 func (cl *calling) call(peers []*peer.Peer) {
 	s := cl.s
+	byRelay := cl.relaysSuffice(peers)
 	for _, l := range s.links.All {
-		if !l.Open || l.Standby && !s.dials.worthCalling(l, peers) || s.round.unheardOn(l) {
+		if !l.Open || l.Standby && !s.dials.worthCalling(l, peers) || s.round.unheardOn(l) || byRelay && l.Box != nil {
 			continue
 		}
 		// A packet that goes anyway names them all, so that two devices do not share the calling between them.
@@ -262,6 +263,16 @@ func (cl *calling) call(peers []*peer.Peer) {
 			p.Calls.At = min(p.Calls.At, l.Hushed[p.Known.ID])
 		}
 	}
+}
+
+// relaysSuffice reports whether some peers need no call by mailbox: they have long been silent, and nothing is known to differ.
+// One that has an edit calls there itself, and one that wakes reads the slots. Such calls were half of what an idle mailbox sent.
+func (cl *calling) relaysSuffice(peers []*peer.Peer) bool {
+	s := cl.s
+	differs := func(p *peer.Peer) bool {
+		return p.Presence != peer.Away || s.peers.Outstanding(p) || s.peers.MayBeCopied(p)
+	}
+	return s.links.RelayOpen() && !s.clock.Within(s.changedAt(), tuning.CallLagging) && !slices.ContainsFunc(peers, differs)
 }
 
 // hushRoutine follows a call. Long after the last change, taking over another path is no reason to call on this one again.
