@@ -120,7 +120,7 @@ func (r *serverRun) cores() int {
 	switch {
 	case r.ServerHosts == 0 && r.Light.All() == 0:
 		return threads(r.count(r.servers))
-	case r.plan.Role == workload.Mailboxes:
+	case r.plan.Role == workload.Mailboxes && !r.HalfMailboxes:
 		return min(2, runtime.GOMAXPROCS(0))
 	}
 	return 1

@@ -44,6 +44,10 @@ type Workload struct {
 	// Gateways makes every relay one, so that devices without UDP hold no connection to a mailbox. It is off so that
 	// older workloads stay comparable. Turn it on to model a pool. See journal/gateways.md.
 	Gateways bool `json:"gateways,omitempty"`
+	// HalfMailboxes gives each mailbox one core, and not two, in a workload that has twice the mailboxes of its event.
+	// It is off because real ones have two. Turn it on where one machine's network cannot carry a whole mailbox's packets.
+	// See journal/where-the-storms-time-goes.md.
+	HalfMailboxes bool `json:"half_mailboxes,omitempty"`
 	// Share says what part of a larger event this is, with the same load for each server. Light devices then have all their paths, however few the servers.
 	Share float64 `json:"share,omitempty"`
 	// RecordedInFull is the share of vaults whose every step is recorded. Zero means all.
