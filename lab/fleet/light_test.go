@@ -31,6 +31,9 @@ func TestAStormWithLightDevices(t *testing.T) {
 	if r.Light.Counts[light.Forwarded] == 0 {
 		t.Error("nothing went through a gateway")
 	}
+	if spans := r.Time.Offered["returning: datagrams of requests"]; len(spans) < 3 || spans[1] != 0 || spans[2] < 40 {
+		t.Errorf("the returns offered %v", spans)
+	}
 	kinds := 0
 	for _, kind := range r.Time.Kinds {
 		kinds += kind.Devices

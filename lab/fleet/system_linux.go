@@ -111,6 +111,16 @@ func readCounters() counters {
 	return c
 }
 
+// queuedTime is how long a process's threads have been ready to run, and waited for a processor.
+func queuedTime(pid int) (sum time.Duration) {
+	threads, _ := procfs.AllThreads(pid) // none, if it has ended
+	for _, t := range threads {
+		stat, _ := t.Schedstat()
+		sum += time.Duration(stat.WaitingNanoseconds)
+	}
+	return sum
+}
+
 // threadTime returns the calling thread's processor time so far.
 func threadTime() time.Duration {
 	var t unix.Timespec

@@ -21,4 +21,6 @@ func measureCPU() (idle, total float64) { return 0, 0 }
 
 func readCounters() counters { return counters{} }
 
+func queuedTime(int) time.Duration { return 0 }
+
 func threadTime() time.Duration { return 0 }

@@ -34,6 +34,7 @@ func (s *supervisor) readMachine(now, devices time.Duration) {
 	c[report.Own] = devices.Seconds()
 	for _, p := range s.running {
 		c[report.Own] += s.measure(p).CPU.Seconds()
+		c[report.Queued] += queuedTime(p.PID()).Seconds()
 	}
 	for name, value := range c {
 		c[name] = math.Round(value*100) / 100
@@ -82,7 +83,7 @@ func judgeTime(shares []manifest) *report.Time {
 	if current == nil {
 		return nil
 	}
-	t := &report.Time{UntilMS: current.Done.Bound(0.9), SlowMS: current.Wait.Bound(0.99)}
+	t := &report.Time{Offered: all.Offered, UntilMS: current.Done.Bound(0.9), SlowMS: current.Wait.Bound(0.99)}
 	for _, phase := range light.Phases() {
 		if timing := all.Phases[phase]; timing != nil {
 			t.Phases = append(t.Phases, report.NewSpread(string(phase), timing, t.SlowMS))

@@ -75,9 +75,17 @@ func (d *device) hop() time.Duration { return d.vault.places[0].trip }
 func (r *route) forward(m *wire.Forward) {
 	d := r.device
 	d.crowd.count(Forwarded)
+	var target *path
 	silent := d.anyPath(m.To.Role, func(p *path) bool {
-		return p.server != ideal && wire.TargetOf(p.Role, p.Server.Key) == m.To && p.silentFor() > 0
+		if p.server == ideal || wire.TargetOf(p.Role, p.Server.Key) != m.To {
+			return false
+		}
+		target = p
+		return p.silentFor() > 0
 	})
+	if target != nil {
+		target.offerDatagram(m.Data)
+	}
 	switch {
 	case silent || d.crowd.loses():
 	case r.corked != nil:

@@ -65,6 +65,7 @@ func (ps *ports) send(p *path, datagram []byte) {
 	if !p.passesDatagrams() || c.loses() {
 		return
 	}
+	p.offerDatagram(datagram)
 	if socket, to := ps.sockets[p.socket], ps.endOf(p).Addr; c.Distance.Least == 0 {
 		socket.Send(to, datagram)
 	} else {

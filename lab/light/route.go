@@ -96,6 +96,7 @@ func (r *route) tell(event func()) bool {
 
 func (r *route) dial() {
 	r.device.crowd.count(Dials)
+	r.noteOffered("dials")
 	r.dialled, r.dropped, r.waiting = time.Now(), false, false
 	r.knock(r.dialled.Add(r.device.budget.ConnectWithin(r.dialled, &r.retry)))
 }

@@ -50,8 +50,9 @@ type Tally struct {
 	ToCurrentNoUDP gauge.Histogram `json:"to_current_without_udp"`
 	ToStored       gauge.Histogram `json:"to_stored"`
 	// Phases and Kinds follow those that return from a storm: see phases.go.
-	Phases map[Phase]*Timing  `json:"phases,omitempty"`
-	Kinds  map[string]*Timing `json:"kinds,omitempty"`
+	Phases  map[Phase]*Timing  `json:"phases,omitempty"`
+	Kinds   map[string]*Timing `json:"kinds,omitempty"`
+	Offered Offered            `json:"offered,omitempty"`
 	// Examples describes the first of the wrong answers.
 	Examples []string `json:"examples,omitempty"`
 }
@@ -70,5 +71,6 @@ func (t *Tally) Add(other *Tally) {
 	t.ToStored.Merge(other.ToStored)
 	mergeTimings(&t.Phases, other.Phases)
 	mergeTimings(&t.Kinds, other.Kinds)
+	t.Offered.merge(other.Offered)
 	t.Examples = append(t.Examples, other.Examples[:min(len(other.Examples), maxExamples-len(t.Examples))]...)
 }

@@ -16,8 +16,9 @@ import (
 type Time struct {
 	Phases []Spread `json:"phases"`
 	// Kinds divides the phase light.Current by what each device was up against when it ended.
-	Kinds    []Spread  `json:"kinds"`
-	Machines []Machine `json:"machines"`
+	Kinds    []Spread      `json:"kinds"`
+	Machines []Machine     `json:"machines"`
+	Offered  light.Offered `json:"offered"`
 	// UntilMS is when nine in ten were current, from the first return. SlowMS is the wait that the slowest 1% passed.
 	UntilMS float64 `json:"nine_in_ten_current_ms"`
 	SlowMS  float64 `json:"slow_ms"`
@@ -44,9 +45,10 @@ func NewSpread(name string, t *light.Timing, slowMS float64) Spread {
 // Counter is something that a machine's system counts.
 type Counter string
 
-// Seconds of a processor. All but Own add up to the machine's.
+// Seconds of a processor. All but Own and Queued add up to the machine's.
 const (
-	Own     Counter = "own" // the run's servers and devices, in the kernel and out of it
+	Own     Counter = "own"    // the run's servers and devices, in the kernel and out of it
+	Queued  Counter = "queued" // the servers' threads, ready to run and kept waiting
 	User    Counter = "user"
 	Kernel  Counter = "kernel"
 	Packets Counter = "interrupts"
@@ -93,9 +95,21 @@ func (t *Time) summarize(w io.Writer) error {
 	if err := table.Flush(); err != nil {
 		return err
 	}
-	return errors.Join(
+	return errors.Join(t.summarizeOffered(table),
 		t.summarizeMachines(table, "before the storm", func(m Machine) map[Counter]float64 { return m.Standing }),
 		t.summarizeMachines(table, "of its first "+millis(t.UntilMS), func(m Machine) map[Counter]float64 { return m.Rates }))
+}
+
+func (t *Time) summarizeOffered(table *tabwriter.Writer) error {
+	fmt.Fprintf(table, "sent to living mailboxes each second, by %v, from %v before the first return\n", light.OfferedSpan, light.OfferedBefore)
+	for _, what := range slices.Sorted(maps.Keys(t.Offered)) {
+		fmt.Fprint(table, what)
+		for _, n := range t.Offered[what] {
+			fmt.Fprintf(table, "\t%.0f", float64(n)/light.OfferedSpan.Seconds())
+		}
+		fmt.Fprintln(table)
+	}
+	return table.Flush()
 }
 
 // summarizeMachines gives the median and the most of each rate, for each role.
@@ -108,7 +122,7 @@ func (t *Time) summarizeMachines(table *tabwriter.Writer, when string, ratesOf f
 	}
 	roles := slices.Sorted(maps.Keys(byRole))
 	fmt.Fprintf(table, "each second %s: median, most\t%s", when, strings.Join(roles, "\t"))
-	for _, c := range []Counter{Own, User, Kernel, Packets, Disk, Stolen, Idle, DatagramsIn, DatagramsOut, Dropped, SegmentsIn, SegmentsOut, Resent} {
+	for _, c := range []Counter{Own, Queued, User, Kernel, Packets, Disk, Stolen, Idle, DatagramsIn, DatagramsOut, Dropped, SegmentsIn, SegmentsOut, Resent} {
 		fmt.Fprintf(table, "\n%s", c)
 		for _, role := range roles {
 			var all []float64
