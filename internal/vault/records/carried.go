@@ -39,6 +39,10 @@ func (c *Change) lastParentIf(flags byte) (id codec.ChangeID, ok bool) {
 	return codec.ChangeID(h.Parents[len(h.Parents)-codec.IDSize:]), true
 }
 
+// IsIdleMark reports whether a held write only repeats the mark of an edit that the owner settles elsewhere, or has purged.
+// Applied, it would beat a delete that had seen that edit.
+func (w Write) IsIdleMark() bool { return w.Key == codec.KeyState && (w.Of.outdated || w.Of.void) }
+
 // OutdatedCopy returns a live write that repeats a change's write to a key, and is outdated.
 func (r *Merged) OutdatedCopy(of codec.ChangeID, key string) (Write, bool) {
 	for _, c := range r.live {

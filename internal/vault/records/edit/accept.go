@@ -130,7 +130,7 @@ func (a *accepting) goesAlong(w records.Write) bool {
 	if w.IsReserve() {
 		return a.State.HasChunks(w) && !w.Of.Void() // A void one would bring back a purged value.
 	}
-	return !w.Notable() && !w.NamesChanges() && w.Flags&codec.WriteFiller == 0
+	return !w.IsIdleMark() && !w.Notable() && !w.NamesChanges() && w.Flags&codec.WriteFiller == 0
 }
 
 // inPlaceOf returns the applied changes that a held write's successor has to replace: the write's

@@ -83,7 +83,7 @@ func (f Former) worthMoving(r *records.Merged) (out []records.Write) {
 	}
 	for _, c := range slices.Backward(inOrder(r)) {
 		for w := range c.Writes() {
-			heldMark := !c.Applied() && !w.Dead() && !w.Notable() && (w.Key != codec.KeyState || !r.HasOriginalOf(c))
+			heldMark := !c.Applied() && !w.Dead() && !w.Notable() && (w.Key != codec.KeyState || !r.HasOriginalOf(c)) && !w.IsIdleMark()
 			if listed[w.Slot()] || (r.Remembers(w) || heldMark) && (!w.IsReserve() || !w.Dead() && !c.Void() && !discarded[w.FieldValue()]) && !w.NamesChanges() {
 				out = append(out, w)
 			}

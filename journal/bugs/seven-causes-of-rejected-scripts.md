@@ -1,4 +1,4 @@
-# Six causes of rejected scripts, each a line or two
+# Seven causes of rejected scripts, each a line or two
 
 State: fixed
 
@@ -12,5 +12,6 @@ State: fixed
 | An undo that crossed a purge of the history lost the other side of its conflict | The purge's kept copy replaced two equal values, and stood for only one | It replaces only that one |
 | After a move, accepting a delete left the record in conflict | One follower had purged the mark of an edit that its delete had seen, and another brought it. Only values and paths were joined up | Marks are too |
 | A record that had outlived a purge was listed under a removed device's held rename | A held write's path was preferred to the one that an applied edit had noted | An applied one comes first |
+| Accepting a held path took a record out of the trash, in one script only after a checkpoint | A held acceptance's copy of another edit's mark went along with it, also through a move | The mark of an outdated or void copy stays behind |
 
-**Tests.** Seven scripts in `lab/edits/testdata/mended.txt`, from `an undo takes an erased mark for forgotten` on. Each failed before.
+**Tests.** Ten scripts in `lab/edits/testdata/mended.txt`, from `an undo takes an erased mark for forgotten` on, but for `a checkpoint changes no wait`. Each failed before.
