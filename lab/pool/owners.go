@@ -161,10 +161,11 @@ func (o *owner) inTurns(ctx, editing context.Context) error {
 		}
 		syncing, cancel := context.WithTimeout(ctx, promised)
 		what, began := "a sync ends, having heard enough mailboxes", time.Now()
-		if err := o.devices[i].Sync(syncing); errors.Is(err, keystead.ErrUnreached) || errors.Is(err, keystead.ErrBehind) {
+		err := o.devices[i].Sync(syncing)
+		if errors.Is(err, keystead.ErrUnreached) || errors.Is(err, keystead.ErrBehind) {
 			what = "a sync ends, and says that it has not"
-			o.devices[i].options.Logger.Warn("the lab's sync failed", "error", err)
 		}
+		o.devices[i].options.Logger.Info("the lab's sync has ended", "took", time.Since(began), "error", err)
 		cancel()
 		o.measured(what, time.Since(began))
 		o.close()

@@ -80,32 +80,45 @@ func (r *run) judgeLoad(list *serverlist.List, role wire.Role) {
 	r.say("in the last edition a %s has %.2f to %.2f times its weight's share", role, least, most)
 }
 
+// moves counts the seats that have changed hands, and those that had to.
+func moves(before, after [][]wire.Key, had, has map[wire.Key]float64) (moved, must float64) {
+	for i, keys := range after {
+		for _, key := range keys {
+			if !slices.Contains(before[i], key) {
+				moved++
+			}
+		}
+	}
+	for key, share := range has {
+		must += max(share-had[key], 0) * float64(len(after))
+	}
+	return moved, must
+}
+
 func (r *run) judgeMoves(editions []*serverlist.List, role wire.Role) {
-	vaults := r.Sample / sampleForMoves
-	before, had := seat(editions[0], role, vaults), due(editions[0], role)
+	vaults, last := r.Sample/sampleForMoves, editions[0]
+	before, had := seat(last, role, vaults), due(last, role)
 	var changes int
-	var allMoved, allMust, worst float64
+	var allMoved, allMust float64
+	worstMoved, worstMust := 0.0, 1.0
 	for _, list := range editions[1:] {
 		has := due(list, role)
 		if maps.Equal(has, had) {
 			continue
 		}
-		after, moved, must := seat(list, role, vaults), 0.0, 0.0
-		for i, keys := range after {
-			for _, key := range keys {
-				if !slices.Contains(before[i], key) {
-					moved++
-				}
-			}
-		}
-		for key, share := range has {
-			must += max(share-had[key], 0) * float64(vaults)
+		after := seat(list, role, vaults)
+		moved, must := moves(before, after, had, has)
+		changes, allMoved, allMust = changes+1, allMoved+moved, allMust+must
+		if moved > mostMoved*must { // A small change needs the whole sample.
+			moved, must = moves(seat(last, role, r.Sample), seat(list, role, r.Sample), had, has)
 		}
 		if moved > mostMoved*must+chance*math.Sqrt(mostMoved*must)+1 {
 			r.violated("edition %d moves %.0f seats at a %s, where %.0f must move", list.Serial, moved, role, must)
 		}
-		changes, allMoved, allMust, worst = changes+1, allMoved+moved, allMust+must, max(worst, moved/must)
-		before, had = after, has
+		if moved/must > worstMoved/worstMust {
+			worstMoved, worstMust = moved, must
+		}
+		last, before, had = list, after, has
 	}
-	r.say("%d editions changed a %s, and moved %.2f times the seats that had to move; the worst, %.2f", changes, role, allMoved/allMust, worst)
+	r.say("%d editions changed a %s, and moved %.2f times the seats that had to move; the worst, %.0f for %.0f", changes, role, allMoved/allMust, worstMoved, worstMust)
 }
