@@ -46,3 +46,28 @@ The page reaches the device by a port. A `BroadcastChannel` would need no Base64
 - Firefox keeps a port open while it keeps a page for Back. A fill for a page that had been left was never answered. The frame now closes its port at `pagehide`.
 - Firefox names a tab's address only to an extension with permission for that host, even to one whose script runs there. Without it, every form seemed to be in another site's frame.
 - The news of a save came before the save's own answer, and redrew the card as "has this login already". Outcomes are now state, not marks on a card.
+- A site's modal dialog disables all outside it, the offer to save included. That now goes inside the dialog, and is put back each second, since the site may remove it.
+- Firefox refuses WebAuthn for the extension's own origin, and takes any site's name for which it has permission. It gets `keystead.invalid`. Its virtual authenticator counts as a security key, so its test drops the demand for one that is part of the device.
+
+## Measurements
+
+Firefox 153 and Chromium 156, headless, on four cores of a busy machine, with 3,000 records and the vault unlocked. Each is the median of 15 fills, and the worst, by the pages' own clocks.
+
+| From, to | Firefox | Chromium |
+|---|---|---|
+| The tap on the button, to the window's first byte | 186, 310 ms | 29, 48 ms |
+| That tap, to the list | 315, 483 ms | 185, 270 ms |
+| The choice, to a full field | 24, 44 ms | 17, 22 ms |
+
+A choice does the same lookup as the list, so the vault is about a tenth of the wait. The rest is opening a window and loading its scripts. With the half second in which a card takes no tap, the owner can choose after 0.7 to 0.8 s. I did not tune it.
+
+| Check | Result |
+|---|---|
+| The whole browser killed during a run of saves, with no other device online | 40 kills in each, over 136 and 172 saves: no confirmed save was lost |
+| 50 s with no page of the extension's in sight | Both still filled, without unlocking |
+| A second build, from another folder and with an empty build cache for the device | The same two hashes. Each package is 8.6 MB |
+| addons-linter 10.17.0 | No error, warning or notice |
+| The test, with a guard taken out | It fails without the check of a port's sender, that of a frame's origin, or the lock |
+| The test's time | 45 to 51 s alone on four cores. Beside its package's other tests, on a busy machine, that package took 81 and 77 s, and 65 and 74 s without it |
+
+Not tried: a phone, a real site, a signed package, the camera, a private window, and the toolbar's button itself, which no driver can press. The test opens the address that it would.

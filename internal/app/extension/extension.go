@@ -58,7 +58,6 @@ func New(built fs.FS, family Family) (Files, error) {
 			files[entry.Name()], _ = layer.ReadFile("web/" + entry.Name())
 		}
 	}
-	files["controls.css"] = append(files["controls.css"], "/* Chromium gives an extension's body a font of its own. */\nbody {\n  font: inherit;\n}\n"...)
 	var failures []error
 	add := func(name string) func([]byte, error) {
 		return func(data []byte, err error) { files[name], failures = data, append(failures, err) }
