@@ -4,16 +4,34 @@ State: open
 
 **Found by** a model, with [random scripts of commands](../a-model-of-every-command.md) in memory.
 
-**How it shows now.** About one fresh script in 70,000 fails, most of them dense. [The last sweeps](../reserves-only-join-the-history.md#fresh-sweeps) have the counts, and [an earlier entry](../causes-of-rejected-scripts.md) the causes.
-The last two samples that lost a value or failed to hold one [are ended by a wait](a-restore-a-purge-and-a-move-drop-a-value.md).
-With that, 1,002,000 fresh scripts from seed 300000001, half of them dense, failed 21 times: 15 `housekeeping`, 3 `twice`, and one each of `trash`, `displaced` and `revived`. None was `lost` or `unpurged`.
-In the `revived` one, three undos cross a purge of the history, and two purged passwords end in conflict where a later one should be current. It fails on the earlier code too, is an open sample, and is not traced.
-In the others a record is in conflict where it should be in the trash, or once the reverse. It has the wrong one of two paths, a conflict shows its other side, or an old value that was accepted is held again.
-Most take an acceptance of part of an edit, or a purge of the history that has erased the marks which order a delete and an edit. Long runs still find a wrong value in some 300,000 scripts.
+**How it shows now.** A record is in conflict where it should be in the trash, or the reverse. A conflict shows its other side. An old value that was accepted is held again, or a held one joins the history in a move. No open sample loses a value or brings back a purged one.
+
+| Code | First seed | Scripts | Failed |
+|---|---|--:|---|
+| With a wait for restores | 300000001 | 1,002,000, half dense | 21: 15 `housekeeping`, 3 `twice`, `trash`, `displaced`, `revived` |
+| The same | 400000001 | 240,000 dense, 60,000 longer | 2 `displaced`; 3 `housekeeping`, two of them caused by that wait |
+| [Without it](a-restore-a-purge-and-a-move-drop-a-value.md), and with [an undo's sides apart](a-second-undo-drops-one-side-of-a-conflict.md) | 410000001 | 180,000 dense | 1 `checkpoint` |
+| And five of [seven causes](seven-causes-of-rejected-scripts.md) | 420000001 | 200,000 dense | 0 |
+| And six | 430000001 | 20,000 longer | 0 |
+| And all seven | 450000001, 460000001 | 360,000 dense; 18,000 longer, every 40th on replicas | `trash`; `move`, and two `waiting` on replicas |
+
+The last four scripts fail on the earlier code too. The counts are too small to give a new rate, and a million scripts were not run again. Of the ten open samples:
+
+| Samples | Cause | Who is wrong |
+|---|---|---|
+| `trash`, twice: a value is accepted and the record stays in the trash | Its edit's mark had died under another acceptance, which a removal then held. The second script is only read | Product |
+| `trash`, twice: only `@state` is accepted | The model also accepts the marks of held undos | Model, I think |
+| `revived` | An undo put back one value for two equal saves. One is then held and the other undone, so the product goes back to the value before both. The model keeps the held one's | Model, I think. Nothing was purged |
+| `path` | The model lets a discard take an applied path along. The product shows both in conflict | Model, I think |
+| `housekeeping`, after a move | Two acceptances get one clock, so their IDs decide which side is shown | Product |
+| `housekeeping`, with a discard | After a checkpoint the discard only marks values, where before it purged the record | Product |
+| `twice`, `move` | A held reserve and its copies. Not traced further | Product |
+
+The model was left as it is in those. [An earlier entry](../causes-of-rejected-scripts.md) has earlier causes.
 
     go test ./lab/edits -run Seeds -dense -first 60000001 -seeds 100000 -replicas 0 -timeout 0
 
-On whole replicas, one script ends with a wait that syncing does not end, since the reopened copy of a running disk takes itself for restored: `import-twice 0; purge-history 2; attach 0; purge 1; resolve-twice 1 1; restart 0; remove 2 1; move-early 2`. Why it does was not traced.
+On whole replicas, one script ends with a wait that syncing does not end, since the reopened copy of a running disk takes itself for restored: `import-twice 0; purge-history 2; attach 0; purge 1; resolve-twice 1 1; restart 0; remove 2 1; move-early 2`. Why it does was not traced. Both `waiting` scripts above have a restart too.
 
 **How it showed before.** Of 100,002 fresh seeds from 8000001, one in 400 on whole replicas, 16 failed, where 58 of as many had before. That took 58 minutes of processor time.
 Of 24,000 more from 9000001, 9 failed. Four of the 25 lost a value, and [are mended](rare-crossings-that-lost-a-value.md). Each long run so far has found a loss, so more are likely.
