@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
 )
@@ -178,10 +177,55 @@ func TestARenewedServerStaysInUse(t *testing.T) {
 
 func TestAnOfferMadeByHandOutlastsARenewal(t *testing.T) {
 	virtual(t, func(t *testing.T) {
-		var wrong error
 		if !newWorld(t, 0, 0).renewBeside(false) {
-			wrong = errors.New("the devices no longer meet")
+			t.Error("the devices no longer meet")
 		}
-		knownbug.Shows(t, "an-ended-offer-can-strand-a-device", wrong)
 	})
+}
+
+func TestALapsedOfferIsUsedOnlyUntilThereIsAnotherWord(t *testing.T) {
+	for name, end := range map[string]func(w *world, nas, laptop *device){
+		"other servers":       func(w *world, nas, _ *device) { w.offer(nas) },
+		"another's offer":     func(w *world, _, laptop *device) { w.offer(laptop) },
+		"none":                func(w *world, nas, _ *device) { w.ok(nas.SetOwnServers(nil)) },
+		"the device's ouster": func(w *world, _, laptop *device) { w.ok(laptop.RemoveDevice("nas3")) },
+		"a list": func(w *world, _, laptop *device) {
+			w.ok(laptop.SetServers((&serverlist.List{Serial: 2, Mailboxes: []wire.Server{w.serve(wire.Mailbox)}}).Marshal()))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			virtual(t, func(t *testing.T) {
+				w := newWorld(t, 0, 0)
+				nas, laptop, phone, own := w.household()
+				w.ok(nas.RenewAnyway("nas2", passphrase))
+				w.ok(nas.RenewAnyway("nas3", passphrase))
+				for _, d := range []*device{nas, laptop, phone} {
+					d.Connect()
+				}
+				time.Sleep(time.Minute)
+				w.reopen(nas)
+				w.reopen(phone)
+				w.set(laptop, "bank", "new")
+				time.Sleep(time.Minute)
+				w.reopen(laptop)
+				if err := phone.Sync(w.context(phone)); !errors.Is(err, keystead.ErrUnreached) {
+					t.Errorf("a sync that has only a lapsed offer's word: %v", err)
+				}
+				w.expect(phone, "bank", "new")
+
+				w.reopen(phone)
+				end(w, nas, laptop)
+				nas.Connect()
+				laptop.Connect()
+				time.Sleep(time.Minute)
+				phone.Connect()
+				w.eventually("the end of the lapsed offer", func() bool { return !w.uses(phone, own.Mailboxes[0]) })
+				w.reopen(phone)
+				if phone.Connect(); name != "none" && name != "the device's ouster" {
+					w.set(laptop, "bank", "newer")
+					w.converge(nas, laptop, phone)
+				}
+			})
+		})
+	}
 }

@@ -15,6 +15,6 @@ State: fixed
 | Repeat the offer that the history has | A thief of the old keys may have made it, and renewing must shut him out |
 | Have the daemon offer again at once | It would still race with the news of the renewal |
 
-**What stays.** A `renew` while the daemon is stopped, a `recover`, or an offer that was made by hand in another process still ends the offer until it is made again. If the vault has no other server, a device that syncs in between is [cut off in the same way](an-ended-offer-can-strand-a-device.md).
+**What stays.** A `renew` while the daemon is stopped, a `recover`, or an offer that was made by hand in another process still ends the offer until it is made again. [A later fix](an-ended-offer-can-strand-a-device.md) keeps devices in touch meanwhile.
 
 **Tests.** `TestARenewedServerStaysInUse` failed before.

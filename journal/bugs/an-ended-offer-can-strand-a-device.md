@@ -1,6 +1,6 @@
 # A device can be cut off when its only servers were offered under keys that are renewed
 
-State: open
+State: fixed
 
 **Found by** a model tester, as what [an earlier fix](a-renewed-home-server-strands-its-devices.md) leaves.
 
@@ -9,6 +9,15 @@ Its `sync` fails and says that no mailbox is in use. A sync on one network, a bu
 
 **Cause.** An offer ends with its signer's keys, so that a thief's ends with his removal.
 
-**Not tried.** A device with no other server could go on asking the ended ones. Or `renew` could show the offer, and ask whether to repeat it.
+**Fix.** A device that knows of no other server goes on using the last offer of a device's earlier keys, and one that knows of others stays there until each peer does. That ends with a list, another offer, `servers own --none` on that device, or its removal.
+Such an offer is still not in force: it is used only at home, which a thief knows anyway, and no sync counts it. What the old keys sign after the renewal is never used so.
 
-**Tests.** `TestAnOfferMadeByHandOutlastsARenewal` is expected to fail.
+| Not chosen | Why |
+|---|---|
+| Keep the offer in force | A thief of the old keys may have made it. It would see the vault's new place, and its word would count for `sync` |
+| Have `renew` ask whether to repeat it | A script or an app cannot answer, and a `recover` would need the question too |
+| Do the same for a removed device's offer | Its thief would see the devices' addresses for as long as the owner set no other server. To remove the only server is the owner's own word that he does without it |
+
+**What stays.** If a thief had offered his server to a vault with no other, a renewal alone does not end its use. `servers own --none` does.
+
+**Tests.** `TestAnOfferMadeByHandOutlastsARenewal` and `TestALapsedOfferIsUsedOnlyUntilThereIsAnotherWord` failed before. The second also caught my first version, in which a remover left the server before the others had heard.

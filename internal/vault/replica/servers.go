@@ -78,7 +78,7 @@ func (r *Replica) SetOwnServers(data []byte) error {
 		return local.ErrNotPaired
 	case r.state.Joining != nil:
 		return local.ErrJoining
-	case slices.Equal(last.Raw.Body, body):
+	case slices.Equal(last.Raw.Body, body) && !r.places.HasLapsedOffer():
 		return nil
 	case r.local.IsRestored():
 		return errNotRefilled

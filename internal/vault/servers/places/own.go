@@ -86,9 +86,7 @@ func (pl *Places) EndedOwnServers() (ended []EndedOwn) {
 			}
 			later := slices.DeleteFunc(roster.Of(format.Serve), func(a *format.Revision) bool { return a.Author != act.Author || a.Ref().Compare(act.Ref()) <= 0 })
 			ends := slices.Concat(later, roster.Against(signer))
-			mayUse := func(p *peers.Peer) bool {
-				return pl.peers.Confirmed(p, act) && !slices.ContainsFunc(ends, func(a *format.Revision) bool { return pl.peers.Confirmed(p, a) })
-			}
+			mayUse := func(p *peers.Peer) bool { return pl.peers.Confirmed(p, act) && !pl.confirmedAny(p, ends) }
 			if len(ends) == 0 || !mayUse(p) {
 				continue
 			}
@@ -97,7 +95,7 @@ func (pl *Places) EndedOwnServers() (ended []EndedOwn) {
 			}
 		}
 	}
-	return ended
+	return append(ended, pl.lastResorts(inForce)...)
 }
 
 // AllServers returns the list in use together with the owner's own servers, or nil if there is none of either.
