@@ -90,7 +90,7 @@ func (r *reader) bitwardenItem(o object, export bitwardenExport, attachments bit
 	}
 	it.closeIfLogin()
 	it.add("notes", o.text("notes"))
-	it.passkeys(login, "fido2Credentials")
+	it.bitwardenPasskeys(login)
 	it.add("honorific", o.child("identity").text("title"))
 	for _, part := range []string{"card", "identity", "sshKey", "bankAccount", "driversLicense", "passport"} {
 		it.lift(o, part)

@@ -7,6 +7,7 @@ package importer
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -75,7 +76,7 @@ func read(o Options, file func(*reader) error) (Result, error) {
 // they are backups, which must bring back what was deleted, and their IDs are new each time.
 func (r *reader) nameSource() {
 	product, _, _ := strings.Cut(r.Format, " ")
-	if strings.HasPrefix(product, "KeePass") {
+	if product = cmp.Or(r.writer, product); strings.HasPrefix(product, "KeePass") {
 		product = "KeePass"
 	}
 	for i := range r.Entries {
@@ -91,6 +92,7 @@ type reader struct {
 	options Options
 	room    int            // bytes that the entries may still take
 	ours    bool           // the file is a KDBX export of our own
+	writer  string         // the product, if the format is one that several write
 	left    map[string]int // what has no place in a vault, counted by kind
 }
 

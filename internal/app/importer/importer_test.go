@@ -118,35 +118,38 @@ func FuzzRead(f *testing.F) {
 			f.Add(file.Data)
 		}
 	})
-	f.Fuzz(func(t *testing.T, data []byte) {
-		got, err := Read(data, Options{}) // no password, so no time goes to key derivation
-		said := got.Warnings
-		if err != nil {
-			said = []string{err.Error()}
+	f.Fuzz(checkRead)
+}
+
+// checkRead holds for any input.
+func checkRead(t *testing.T, data []byte) {
+	got, err := Read(data, Options{}) // no password, so no time goes to key derivation
+	said := got.Warnings
+	if err != nil {
+		said = []string{err.Error()}
+	}
+	for _, line := range said {
+		if strings.ContainsFunc(line, unicode.IsControl) {
+			t.Errorf("a message is not safe to print: %q", line)
 		}
-		for _, line := range said {
-			if strings.ContainsFunc(line, unicode.IsControl) {
-				t.Errorf("a message is not safe to print: %q", line)
+	}
+	if got.Format == "Keystead JSON" { // passed on as it is
+		return
+	}
+	for _, e := range got.Entries {
+		names := strings.Split(e.Path, "/")
+		for name := range e.Fields {
+			names = append(names, name)
+		}
+		for _, name := range names {
+			if name == "" || len(name) > records.MaxName || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) {
+				t.Errorf("%q has the name %q", e.Path, name)
 			}
 		}
-		if got.Format == "Keystead JSON" { // passed on as it is
-			return
+		if _, err := json.Marshal(e); err != nil || len(e.Path) > records.MaxPath {
+			t.Errorf("%q could not be stored and exported: %v", e.Path, err)
 		}
-		for _, e := range got.Entries {
-			names := strings.Split(e.Path, "/")
-			for name := range e.Fields {
-				names = append(names, name)
-			}
-			for _, name := range names {
-				if name == "" || len(name) > records.MaxName || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) {
-					t.Errorf("%q has the name %q", e.Path, name)
-				}
-			}
-			if _, err := json.Marshal(e); err != nil || len(e.Path) > records.MaxPath {
-				t.Errorf("%q could not be stored and exported: %v", e.Path, err)
-			}
-		}
-	})
+	}
 }
 
 func TestOversizedStrayFileIsNamed(t *testing.T) {

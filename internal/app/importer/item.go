@@ -13,7 +13,6 @@ import (
 	"unicode"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/app/passkey"
 	"keystead.example/keystead/internal/app/totp"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/site"
@@ -329,27 +328,6 @@ func (it *item) name() string {
 		return strconv.Quote(it.Path)
 	}
 	return fmt.Sprintf("%s (%q)", it.where, it.Path)
-}
-
-// checkPasskey goes by the names of the fields, so that it also notices a passkey that came
-// as custom fields, or under a key that a product adds later. Only a whole one of KeePassXC's can be used.
-func (it *item) checkPasskey() {
-	if _, err := passkey.Read(it.Fields); err == nil {
-		// No default suits all: KeePassXC before 2.7.12 told sites no, and other programs that leave the field out said yes.
-		if it.Fields[passkey.FieldEligible] == "" {
-			it.doubt("its passkey does not say whether it can be backed up; if the site refuses it, as some do with one from KeePassXC before 2.7.12, set the field %s to 0", passkey.FieldEligible)
-		}
-		return
-	}
-	var names []string
-	for name, value := range it.Fields {
-		if value != "" && passkey.MayBeIn(name) {
-			names = append(names, name)
-		}
-	}
-	if names != nil {
-		it.doubt("a passkey is kept in the field %q, but Keystead cannot sign in with it", slices.Min(names))
-	}
 }
 
 // checkCharacters notices the mark that a decoder leaves for what it could not read, as JSON's does for half a surrogate pair.

@@ -173,14 +173,6 @@ func (it *item) lift(o object, key string) {
 	}
 }
 
-// passkeys keeps each passkey whole, as the JSON that the product wrote.
-func (it *item) passkeys(o object, key string) {
-	for _, passkey := range o.children(key) {
-		it.add("passkey", compact(passkey))
-		clear(passkey)
-	}
-}
-
 func compact(v any) string {
 	text, err := json.Marshal(v)
 	if err != nil {

@@ -16,7 +16,7 @@ import (
 
 const ourJSON = "Keystead JSON"
 
-var errUnknownJSON = fmt.Errorf("%w: the JSON is not that of Bitwarden, 1Password, Proton Pass, Enpass, Dashlane, Keeper or Keystead; "+
+var errUnknownJSON = fmt.Errorf("%w: the JSON is not that of Bitwarden, 1Password, Proton Pass, Enpass, Dashlane, Keeper or Keystead, nor the Credential Exchange Format; "+
 	"if its program can export CSV, try that, with a first row that names the columns", ErrUnknownFormat)
 
 // json reads a JSON export. Files is the archive that it came in, if any.
@@ -48,6 +48,9 @@ func (r *reader) json(text []byte, files *archive) error {
 // "accounts", so each is known by what its lists hold.
 func (r *reader) product(doc object, files *archive) error {
 	switch {
+	case isCXF(doc):
+		r.Format = "FIDO Credential Exchange Format"
+		return r.cxf(doc)
 	case isOnePassword(doc):
 		r.Format = "1Password 1PUX"
 		return r.onePassword(doc, files)

@@ -26,7 +26,7 @@ func (it *item) keepassTOTP(e *kdbx.Entry, ours bool) {
 	}
 	if seed := e.Get("TOTP Seed"); seed != "" {
 		settings := append(strings.SplitN(e.Get("TOTP Settings"), ";", 3), "")
-		seeded := it.totpURI(seed, settings[0], settings[1], "")
+		seeded := it.totpURI(it.title, seed, settings[0], settings[1], "")
 		if key == "" {
 			key = seeded
 		} else if !ours && e.Get("TOTP Settings") != "" && !totp.SameCodes(key, seeded) {
@@ -35,7 +35,7 @@ func (it *item) keepassTOTP(e *kdbx.Entry, ours bool) {
 			return
 		}
 	} else if otp == "" {
-		key = it.totpURI(exporter.KDBXTimeOtpSecret(e.Get), e.Get("TimeOtp-Period"), e.Get("TimeOtp-Length"), e.Get("TimeOtp-Algorithm"))
+		key = it.totpURI(it.title, exporter.KDBXTimeOtpSecret(e.Get), e.Get("TimeOtp-Period"), e.Get("TimeOtp-Length"), e.Get("TimeOtp-Algorithm"))
 	}
 	it.add("totp", key)
 }
@@ -46,11 +46,11 @@ func (it *item) keeOtpURI(p url.Values) string {
 		it.doubt(`the KeeOtp key in "otp" is counter-based or not Base32; it is kept as it is, but gives no codes`)
 		return ""
 	}
-	return it.totpURI(p.Get("key"), p.Get("step"), p.Get("size"), p.Get("otpHashMode"))
+	return it.totpURI(it.title, p.Get("key"), p.Get("step"), p.Get("size"), p.Get("otpHashMode"))
 }
 
 // totpURI spells a key that came in parts, or returns nothing if they make none.
-func (it *item) totpURI(secret, period, digits, algorithm string) string {
+func (it *item) totpURI(label, secret, period, digits, algorithm string) string {
 	if secret == "" {
 		return ""
 	}
@@ -63,5 +63,5 @@ func (it *item) totpURI(secret, period, digits, algorithm string) string {
 		it.doubt("%v; it is kept as it is, but gives no codes", err)
 		return ""
 	}
-	return key.URI(it.title)
+	return key.URI(label)
 }

@@ -109,11 +109,24 @@ func (r Registration) NewKey() (fields map[string]string, err error) {
 	der, err := x509.MarshalPKCS8PrivateKey(private)
 	id := make(Bytes, idSize)
 	_, _ = rand.Read(id) // It cannot fail.
+	fields = Parts{r.party, r.User, id, r.handle, der}.Fields()
+	fields["url"], fields["username"] = r.origin, r.User
+	return fields, err
+}
+
+// Parts are what every product keeps of a passkey that it syncs.
+type Parts struct {
+	Party, User string
+	ID, Handle  Bytes
+	PKCS8       Bytes
+}
+
+// Fields spells them as a record has them. Read says whether they can be used.
+func (p Parts) Fields() map[string]string {
 	return map[string]string{
-		"url": r.origin, "username": r.User,
-		FieldParty: r.party, fieldID: id.String(), fieldHandle: r.handle.String(), fieldUser: r.User,
-		records.FieldPasskey: string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der})),
+		FieldParty: p.Party, fieldID: p.ID.String(), fieldHandle: p.Handle.String(), fieldUser: p.User,
+		records.FieldPasskey: string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: p.PKCS8})),
 		// The second is for a program that is given an export, which is a second copy. Keystead goes by Facts.
 		FieldEligible: "1", fieldBackedUp: "1",
-	}, err
+	}
 }
