@@ -3,15 +3,12 @@ package udpport
 import (
 	"errors"
 	"fmt"
-	"math"
-	"math/rand/v2"
 	"net/netip"
 	"os"
 	"runtime"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
 )
 
@@ -25,8 +22,8 @@ const behindAfter, turnsInARow = 2, 4
 // datagram costs more than its answer, and those of one turn share a signature and a call. See journal/a-mailbox-in-batches.md.
 const company, restFor = 4, time.Millisecond
 
-// queues is a Port of many sockets, which the kernel fills by source address and Serve reads
-// in turn. So one address can fill only one of them, and delays the others by one datagram.
+// queues is a Port of many sockets, which the kernel fills by kind and source address, and Serve reads
+// in turn. So one address can fill only one of them for each kind, and delays the others by that many datagrams.
 type queues struct {
 	sockets   []int
 	backlogs  [MaxQueues]backlog // of each socket
@@ -68,7 +65,7 @@ func Listen(addr netip.AddrPort, n int) (Port, error) {
 	}
 	q.out.socket, q.out.post.ipv6 = q.sockets[0], addr.Addr().Is6()
 	// Without these the port is less fair, or drops more of a burst, but it works.
-	_ = spreadBySource(q.sockets[0], n)
+	_ = steer(q.sockets[0], n)
 	_ = unix.SetsockoptInt(q.sockets[0], unix.SOL_SOCKET, unix.SO_SNDBUF, 4*queueSize)
 	_, err = unix.GetsockoptInt(q.sockets[0], unix.IPPROTO_UDP, unix.UDP_SEGMENT)
 	q.cutsRuns = err == nil
@@ -98,40 +95,6 @@ func (q *queues) add(addr netip.AddrPort) error {
 		set(level, tellAddress, 1)
 	}
 	return errors.Join(err, unix.Bind(fd, at), unix.EpollCtl(q.epoll, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(len(q.sockets) - 1)}))
-}
-
-// spreadBySource has the kernel pick a socket by a keyed hash of the source's IPv4 address or IPv6 /64.
-func spreadBySource(fd, n int) error {
-	const ipHeader = 0xfff00000 // SKF_NET_OFF
-	program, err := bpf.Assemble([]bpf.Instruction{
-		bpf.LoadAbsolute{Off: ipHeader, Size: 1},
-		bpf.JumpIf{Cond: bpf.JumpGreaterOrEqual, Val: 6 << 4, SkipTrue: 4},
-		// IPv4. Loopback stands for many devices, so it gets no valid socket, and the kernel goes by port too.
-		bpf.LoadAbsolute{Off: ipHeader + 12, Size: 4},
-		bpf.JumpIf{Cond: bpf.JumpEqual, Val: 127<<24 | 1, SkipTrue: 1},
-		bpf.Jump{Skip: 6},
-		bpf.RetConstant{Val: math.MaxUint32},
-		// IPv6.
-		bpf.LoadAbsolute{Off: ipHeader + 8, Size: 4},
-		bpf.ALUOpConstant{Op: bpf.ALUOpMul, Val: rand.Uint32() | 1},
-		bpf.TAX{},
-		bpf.LoadAbsolute{Off: ipHeader + 12, Size: 4},
-		bpf.ALUOpX{Op: bpf.ALUOpAdd},
-		// Both: the high bits of a product, scaled to n.
-		bpf.ALUOpConstant{Op: bpf.ALUOpMul, Val: rand.Uint32() | 1},
-		bpf.ALUOpConstant{Op: bpf.ALUOpShiftRight, Val: 16},
-		bpf.ALUOpConstant{Op: bpf.ALUOpMul, Val: uint32(n)},
-		bpf.ALUOpConstant{Op: bpf.ALUOpShiftRight, Val: 16},
-		bpf.RetA{},
-	})
-	if err != nil {
-		return err
-	}
-	var code []unix.SockFilter
-	for _, i := range program {
-		code = append(code, unix.SockFilter{Code: i.Op, Jt: i.Jt, Jf: i.Jf, K: i.K})
-	}
-	return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &unix.SockFprog{Len: uint16(len(code)), Filter: &code[0]})
 }
 
 func (q *queues) Serve(r Reader) {

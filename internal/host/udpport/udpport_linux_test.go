@@ -3,9 +3,12 @@ package udpport
 import (
 	"bytes"
 	"net"
+	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"keystead.example/keystead/internal/proto/datagram"
 )
 
 func must[T any](v T, err error) T {
@@ -89,6 +92,33 @@ func TestOneAddressFillsOnlyItsOwnQueue(t *testing.T) {
 	}
 	if n := filled(); n < 2 {
 		t.Errorf("200 addresses reached %d queues", n)
+	}
+}
+
+func TestEachKindHasQueuesOfItsOwnAlsoFromAGateway(t *testing.T) {
+	port, number := open(t, "udp4", "127.0.0.1", 8)
+	kinds := slices.Concat(slices.Repeat([]datagram.Type{datagram.TypeUp}, askEighths), slices.Repeat([]datagram.Type{datagram.TypeUrgent}, urgentEighths), []datagram.Type{datagram.TypeRequest})
+	const hosts = 10
+	for host := range byte(hosts) {
+		c := must(net.DialUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 1, host*37, host)}, &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: int(number)}))
+		defer c.Close()
+		for _, kind := range kinds {
+			must(c.Write([]byte{byte(kind)}))
+			must(c.Write(datagram.AppendTagged(nil, datagram.TypeFromGateway, datagram.Tag{1}, []byte{byte(kind)})))
+		}
+	}
+	q := port.(*queues)
+	for left, end := 2*hosts*len(kinds), time.Now().Add(20*time.Second); left > 0; {
+		if time.Now().After(end) {
+			t.Fatalf("%d did not come", left)
+		}
+		for i, fd := range q.sockets {
+			if _, b, ok := q.in.receive(fd); ok {
+				if left--; datagram.Type(b[len(b)-1]) != kinds[i] {
+					t.Fatalf("queue %d has %x", i, b)
+				}
+			}
+		}
 	}
 }
 

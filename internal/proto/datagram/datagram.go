@@ -52,6 +52,8 @@ const (
 	TypeRefused
 	TypeFromGateway
 	TypeToGateway
+	// TypeUrgent is a request that somebody waits for. It is in the clear, so that a server's system can queue it apart.
+	TypeUrgent
 )
 
 // TypeOf returns a datagram's type, or 0 if it is empty or too large.

@@ -15,6 +15,8 @@ const maxAwaited = 16
 
 // Exchange is a device's end of one request. A ticket has one at a time.
 type Exchange struct {
+	Urgent bool // its next tries are of TypeUrgent
+
 	ticket   *Ticket
 	frame    []byte
 	tries    []*try // the latest last
@@ -102,6 +104,9 @@ func (x *Exchange) Try(random io.Reader, now time.Time, padTo int) (datagrams []
 	count := (len(data) + requestCut - 1) / requestCut
 	data = append(data, make([]byte, max(min(padTo, MaxRequestPieces)*requestCut-len(data), 0))...)
 	key, shown := t.secret.forRequests(), append([]byte{byte(TypeRequest)}, ticket.Sealed[:]...)
+	if x.Urgent {
+		shown[0] = byte(TypeUrgent)
+	}
 	for piece := range slices.Chunk(data, requestCut) {
 		b := append(make([]byte, 0, MaxSize-requestCut+len(piece)), shown...)
 		b = append(append(b, t.id[:]...), byte(len(datagrams)))

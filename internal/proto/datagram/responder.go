@@ -90,7 +90,9 @@ func (r *Responder) Seal(p *Pass) []byte {
 }
 
 // IsRequest reports whether b has the form that Admit, Open and Refuse need.
-func IsRequest(b []byte) bool { return TypeOf(b) == TypeRequest && len(b) > MaxSize-requestCut }
+func IsRequest(b []byte) bool {
+	return (TypeOf(b) == TypeRequest || TypeOf(b) == TypeUrgent) && len(b) > MaxSize-requestCut
+}
 
 // Admit opens a request's ticket, if that is this server's and has not expired.
 func (r *Responder) Admit(request []byte, now time.Time) (Pass, bool) {

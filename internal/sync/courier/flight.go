@@ -103,7 +103,7 @@ func (c *Courier) hasRoom(l *line) bool {
 
 func (c *Courier) try(l *line) {
 	f := l.flight
-	f.size = 0
+	f.size, f.Urgent = 0, c.isUrgent(l)
 	for _, b := range f.Try(c.world.Rand, c.world.Wall(), c.padding(l)) {
 		f.size += len(b)
 		c.transmit(l, b)
@@ -120,6 +120,11 @@ func (c *Courier) try(l *line) {
 	if !f.test {
 		c.await(l)
 	}
+}
+
+// isUrgent reports whether the owner may be waiting for a line's request: an edit, the first read of a path, or any during a Sync.
+func (c *Courier) isUrgent(l *line) bool {
+	return l.bringsEdit() || l.request != nil && (!l.up || c.hurries > 0)
 }
 
 // awaitsBacklog reports whether a line's request leaves room for more than one full datagram can pay for.
