@@ -1,0 +1,72 @@
+package courier
+
+import (
+	"testing"
+	"time"
+
+	"keystead.example/keystead/internal/proto/datagram"
+	"keystead.example/keystead/internal/proto/wire"
+)
+
+// loseKeys restarts a server that then has a crowd's tickets to replace.
+func (r *rig) loseKeys(s *server, turn time.Duration) {
+	s.ticketGap = turn
+	r.boot(s)
+	s.SetKeys(map[datagram.Day]datagram.Key{0: {2}}, 0)
+}
+
+func TestAnIdleDeviceWaitsItsTurnForANewTicket(t *testing.T) {
+	for _, turn := range []time.Duration{0, 2 * time.Minute, time.Hour} {
+		r, s := awake(t)
+		r.loseKeys(s, turn)
+		s.counter++
+		took, wait := r.current(time.Hour), min(turn, datagram.LongestTurn)
+		r.expect(took >= wait && took <= wait+promise && s.downs == 0, "with a turn in %v it was current after %v, and down %d times", turn, took, s.downs)
+		r.expectDials(1)
+	}
+}
+
+func TestWhatTheOwnerWaitsForTakesNoTurn(t *testing.T) {
+	for name, need := range map[string]func(*rig, *server){
+		"a sync": func(r *rig, s *server) { r.Hurry() },
+		"a wake": func(r *rig, _ *server) { r.stop(); r.start(0) },
+		"an edit": func(r *rig, s *server) {
+			s.asked = &wire.ReadBox{}
+			r.Send(s.path, &wire.CheckIn{Upload: []wire.Part{{Data: []byte("an edit")}}})
+		},
+	} {
+		r, s := awake(t)
+		r.loseKeys(s, time.Hour)
+		r.pass(time.Minute)
+		r.expectDials(0)
+		need(r, s)
+		r.step()
+		r.pass(time.Second)
+		r.expect(r.handshakes == 1, "%s made %d handshakes", name, r.handshakes)
+	}
+}
+
+func TestOnlyWhatTheOwnerWaitsForIsUrgent(t *testing.T) {
+	r := newRig(t, 1, 0)
+	s, last := r.servers[0], datagram.Type(0)
+	r.lose = func(_ bool, b []byte) bool {
+		if datagram.IsRequest(b) {
+			last = datagram.TypeOf(b)
+		}
+		return false
+	}
+	r.start(0)
+	r.current(time.Second)
+	r.expect(last == datagram.TypeUrgent, "a first read is of type %x", last)
+	for _, c := range []struct {
+		parts []wire.Part
+		want  datagram.Type
+	}{{nil, datagram.TypeRequest}, {[]wire.Part{{Data: []byte("an edit")}}, datagram.TypeUrgent}} {
+		s.asked = &wire.ReadBox{}
+		r.Send(s.path, &wire.CheckIn{Upload: c.parts})
+		r.step()
+		r.pass(time.Second)
+		r.expect(last == c.want, "a check-in with %d parts is of type %x", len(c.parts), last)
+	}
+	r.expectDials(0)
+}
