@@ -288,7 +288,9 @@ func (d *device) want(choices []routes.Choice) {
 			continue
 		}
 		if p.standby && !c.Standby && p.open {
-			d.visitPath(p)
+			if p.greets, p.review = true, true; !p.answered {
+				d.visitPath(p)
+			}
 		}
 		p.rank, p.standby = c.Rank, c.Standby
 		probes := p.spare && (p.failing || !p.held && (d.muster != nil || d.outruns(p)))

@@ -319,7 +319,9 @@ func (d *device) greet(p *path) {
 }
 
 func (d *device) call(p *path, peers uint32) {
-	if spared := p.Role == wire.Mailbox && d.crowdUntil > d.clock.Now && d.relayOpen(); peers != 0 && !spared {
+	differs := func(p *peer) bool { return !isAway(p) || d.owes(p) || d.held.lacks(p.held) > 0 }
+	resting := !d.clock.Within(d.changedAt, tuning.CallLagging) && peers&d.peersThat(differs) == 0
+	if spared := p.Role == wire.Mailbox && (d.crowdUntil > d.clock.Now || resting) && d.relayOpen(); peers != 0 && !spared {
 		d.calledAt = d.clock.Now
 		d.send(p, 0, d.token(peers))
 	}
@@ -336,10 +338,8 @@ func (d *device) callPeers() {
 		return
 	}
 	lags := d.clock.Within(d.changedAt, tuning.CallLagging) && d.anyPeer(func(p *peer) bool { return isAway(p) && d.owes(p) })
-	differs := func(p *peer) bool { return isAway(p) && (d.owes(p) || d.held.lacks(p.held) > 0) }
-	byRelay := d.relayOpen() && !d.clock.Within(d.changedAt, tuning.CallLagging) && !d.anyPeer(differs)
 	for i := range d.paths {
-		if p := &d.paths[i]; p.open && p.hushedUntil <= d.clock.Now && (!byRelay || p.Role == wire.Relay) && (!p.standby || lags && p.Role == wire.Relay) {
+		if p := &d.paths[i]; p.open && p.hushedUntil <= d.clock.Now && (!p.standby || lags && p.Role == wire.Relay) {
 			d.call(p, called)
 		}
 	}

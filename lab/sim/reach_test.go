@@ -70,3 +70,12 @@ func TestASleeperIsCalledByMailboxOnlyIfItLacksSomething(t *testing.T) {
 		}
 	}
 }
+
+// When a mailbox dies, every idle device that used it takes another off standby at once.
+func TestAStandInCostsItsMailboxNothing(t *testing.T) {
+	situation{
+		before: "setup relays=2 mailboxes=4 datagrams\nvault A B\nwait 1h",
+		action: "down m1\nwithin 2m expect A,B uses m4 yes", after: "wait 10s",
+		limits: figures{"sent": 0},
+	}.holdToLimits(t)
+}

@@ -248,9 +248,8 @@ func (cl *calling) repeatByMailbox(peers []*peer.Peer) {
 // call asks some peers, on every path, to greet this device. It skips a path where other devices call them all.
 func (cl *calling) call(peers []*peer.Peer) {
 	s := cl.s
-	byRelay := cl.relaysSuffice(peers)
 	for _, l := range s.links.All {
-		if !l.Open || l.Standby && !s.dials.worthCalling(l, peers) || s.round.unheardOn(l) || byRelay && l.Box != nil {
+		if !l.Open || l.Standby && !s.dials.worthCalling(l, peers) || s.round.unheardOn(l) {
 			continue
 		}
 		// A packet that goes anyway names them all, so that two devices do not share the calling between them.
@@ -287,7 +286,7 @@ func (cl *calling) hushRoutine(l *link.Link, peers []*peer.Peer) {
 
 func (cl *calling) callOn(l *link.Link, peers []*peer.Peer) {
 	s := cl.s
-	if l.Box != nil && s.dials.sparesMailboxes() {
+	if l.Box != nil && (s.dials.sparesMailboxes() || cl.relaysSuffice(peers)) {
 		return
 	}
 	for _, p := range peers {

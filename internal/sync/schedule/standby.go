@@ -63,12 +63,15 @@ func (dl *dialler) startStandby() bool {
 	return true
 }
 
-// setStandby says whether a link is only on standby. One that comes into use is treated as if it had just opened.
+// setStandby says whether a link is only on standby. One that comes into use is greeted as if it had just opened.
 func (dl *dialler) setStandby(l *link.Link, standby bool) {
 	s := dl.s
 	if l.Standby && !standby && l.Open {
-		s.round.visit(l)
-		s.clock.Again = true
+		if l.Greet, s.clock.Again = true, true; l.Box != nil && l.Box.Answered() && !l.Outer {
+			s.clock.Sooner(&l.Box.ReviewAt, 0) // It has been watched. When a mailbox dies, all who used it would read another at once.
+		} else {
+			s.round.visit(l)
+		}
 	}
 	if standby {
 		s.uploads.PassTurn(l) // It is no longer asked whether it has them all.
