@@ -26,3 +26,20 @@ func (d DeviceID) Compare(o DeviceID) int { return bytes.Compare(d[:], o[:]) }
 // Digest is a short hash, used only where both sides are authenticated members
 // and a collision would cost time but never a wrong answer.
 type Digest [8]byte
+
+// The CBOR library fills an array by reflection, one byte at a time, which was a third of decoding a long history.
+// These give the same result for any length.
+
+// UnmarshalBinary is for that library.
+func (h *Hash) UnmarshalBinary(data []byte) error { return fill(h[:], data) }
+
+// UnmarshalBinary is for that library.
+func (d *DeviceID) UnmarshalBinary(data []byte) error { return fill(d[:], data) }
+
+// UnmarshalBinary is for that library.
+func (s *Signature) UnmarshalBinary(data []byte) error { return fill(s[:], data) }
+
+func fill(array, data []byte) error {
+	clear(array[copy(array, data):])
+	return nil
+}

@@ -151,9 +151,25 @@ func (g *Graph) Outside(author format.DeviceID, tips []format.Ref, trust Trust) 
 func (g *Graph) Lacking(frontier []format.Ref, trust Trust) []*Node {
 	var nodes []*Node
 	for _, a := range g.authors {
-		nodes = append(nodes, g.Outside(a, frontier, trust)...)
+		nodes = mergeByPos(nodes, g.Outside(a, frontier, trust))
 	}
-	slices.SortFunc(nodes, ByPos)
+	if !slices.IsSortedFunc(nodes, ByPos) { // A chain has branches, or holes that were filled later.
+		slices.SortFunc(nodes, ByPos)
+	}
+	return nodes
+}
+
+// mergeByPos adds more to some nodes. If both are in the log's order, so is the result.
+func mergeByPos(nodes, more []*Node) []*Node {
+	i, j := len(nodes), len(more)
+	nodes = append(nodes, more...)
+	for j > 0 {
+		if i > 0 && nodes[i-1].Pos > more[j-1].Pos {
+			nodes[i+j-1], i = nodes[i-1], i-1
+		} else {
+			nodes[i+j-1], j = more[j-1], j-1
+		}
+	}
 	return nodes
 }
 

@@ -163,7 +163,10 @@ func (g *Graph) Add(n *Node) error {
 			return errUnattached
 		}
 	}
-	i, _ := slices.BinarySearchFunc(c.nodes, n, func(a, b *Node) int { return a.Compare(b.Ref) })
+	i := len(c.nodes)
+	if i > 0 && c.nodes[i-1].Seq >= n.Seq {
+		i, _ = slices.BinarySearchFunc(c.nodes, n, func(a, b *Node) int { return a.Compare(b.Ref) })
+	}
 	c.nodes = slices.Insert(c.nodes, i, n)
 	g.log, g.nodes[n.Hash] = append(g.log, n), n
 	return nil

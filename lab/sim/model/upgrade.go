@@ -20,8 +20,12 @@ type OldWorld struct {
 		Name, Host string
 		Key        []byte
 	}
-	Revisions []format.Signed
-	Writes    []struct {
+	// The arrays are plain, since gob would take the methods of format's types for an encoding of their own.
+	Revisions []struct {
+		Header, Body []byte
+		Sig          [64]byte
+	}
+	Writes []struct {
 		Revision         int
 		Path, Value      string
 		File             []byte
@@ -31,19 +35,19 @@ type OldWorld struct {
 	}
 	Devices []struct {
 		Name                     string
-		ID                       format.DeviceID
+		ID                       [16]byte
 		Mark                     []byte
 		Writes                   []kv.Write
 		Holds, Acts, Ever, Bases []int
 	}
-	Copied []format.DeviceID
+	Copied [][16]byte
 }
 
 // LearnOld tells the model all that version 1 signed.
 func (mo *Model) LearnOld(old *OldWorld) {
 	var vault format.Hash
 	for _, signed := range old.Revisions {
-		r := mo.learn(env.Must(format.ParseRevision(vault, signed)))
+		r := mo.learn(env.Must(format.ParseRevision(vault, format.Signed{Header: signed.Header, Sig: signed.Sig, Body: signed.Body})))
 		if vault = mo.Revisions[0].Hash; r.Kind == format.Edit {
 			r.Key, r.sealed = format.KeyID(signed.Body), signed.Body
 		}
