@@ -79,8 +79,12 @@ func (x *Exchange) Plan(peers []*replica.Peer, quota int) *Plan {
 		snapshots := x.chunkParcels(x.snapshotChunksFor(p), maxPacked, min(packSize, limit))
 		sealed := x.chunkParcels(x.replica.Offers.SealedChunksFor(p), maxPacked, min(packSize, limit))
 		attachments := x.chunkParcels(append(x.attachmentsFor(p), parkedChunks...), maxPacked, min(packSize, limit))
-		// A snapshot of history that the peer gets anyway goes behind the attachments, and like them.
-		unasked := x.chunkParcels(x.replica.Offers.NewSnapshotsFor(p), maxPacked, min(packSize, limit))
+		// A snapshot of history that the peer gets anyway goes behind the attachments, and like them. One that is in a drawer
+		// must ask: it would have to be sent again each week, and only erasing waits for it.
+		var unasked []*Parcel
+		if !x.isInDrawer(p) {
+			unasked = x.chunkParcels(x.replica.Offers.NewSnapshotsFor(p), maxPacked, min(packSize, limit))
+		}
 		// What a copy of the peer may lack comes last, or it could fill the room with what the peer already has.
 		pages := lacked(revisions)
 		forCopy := slices.DeleteFunc(slices.Clone(pages), func(part *Part) bool { return slices.Contains(part.stated, p) })
