@@ -102,7 +102,7 @@ func (w *world) asleep() {
 	case "pairing":
 		f.pair(first, max(n, 2))
 	}
-	w.sleep(longRest)
+	w.sleep(w.length)
 	f.visit(phone)
 	w.shape(8000)
 	f.life(false)

@@ -85,6 +85,7 @@ func Command() *cobra.Command {
 	cmd, s = add("asleep", "Count a wake with nothing new, while all but a laptop are asleep", 3000, 5)
 	cmd.Flags().IntVar(&s.devices, "devices", 5, "`number` of devices")
 	cmd.Flags().StringVar(&s.since, "since", "purge", "what the laptop has done since they fell asleep: nothing, purge or pairing")
+	cmd.Flags().DurationVar(&s.length, "after", 45*time.Second, "how long after that to begin; the laptop spreads a snapshot for about 35 s, and each new head is read")
 	cmd, s = add("fault", "Time a save, each way in turn, just as something fails or changes", 300, 6)
 	cmd.Flags().StringVar(&s.fault, "fault", "new-address", fmt.Sprint("one of ", choices["fault"]))
 	cmd.Flags().DurationVar(&s.length, "quiet", 12*time.Second, "wait 1 to 2.5 times this long before each save")
@@ -92,5 +93,8 @@ func Command() *cobra.Command {
 	cmd.Flags().StringVar(&s.state, "state", "peer-online", "peer-online, peer-away, or pending with an edit that the peer has not fetched")
 	cmd.Flags().DurationVar(&s.length, "for", 10*time.Minute, "how long each sample lasts")
 	add("listing", "Time a listing, and the whole life of a process that fills in one login", 30000, 5)
+	cmd, s = add("survey", "Time each command once, with passphrase hashing and no delay", 3000, 1)
+	cmd.Flags().IntVar(&s.devices, "devices", 2, "`number` of devices, of which all but two are absent")
+	cmd.Flags().IntVar(&s.many, "edits", 0, "`number` of edits that those have missed")
 	return root
 }

@@ -31,6 +31,7 @@ func TestTheJobsRunAndCheckTheirAnswers(t *testing.T) {
 		"files --size 3000":                               "a file up",
 		"fault --fault told --quiet 1ms":                  "told, a save on the phone: ",
 		"idle --for 1s":                                   "wakes of the radio",
+		"survey":                                          "ms  paper-key replace",
 		"listing":                                         "its memory: ",
 	} {
 		t.Run(args, func(t *testing.T) {

@@ -23,6 +23,7 @@ const isolatedVariable = "KEYSTEAD_LAB_ISOLATED"
 var jobs = map[string]func(*world){
 	"first": (*world).first, "start": (*world).start, "bulk": (*world).bulk, "files": (*world).files,
 	"drawer": (*world).drawer, "asleep": (*world).asleep, "fault": (*world).failing, "idle": (*world).idle, "listing": (*world).listing,
+	"survey": (*world).survey,
 }
 
 // world is what every job has. Its methods end the job at the first error, by way of check.
