@@ -35,6 +35,7 @@ func (dp *depositor) tendMailboxes() {
 		if b == nil {
 			continue
 		}
+		dp.dropUnwanted(b)
 		if b.Outstanding() && !s.links.Leaving {
 			dp.awaitAnswer(l)
 			continue

@@ -39,7 +39,15 @@ func (sv *serving) serve() {
 		}
 	}
 	sv.pulls = nil
-	if sv.servedAt != 0 && !s.clock.Within(sv.servedAt, gauge.TurnFor) {
+	if sv.servedAt == 0 {
+		return
+	}
+	// Uploads wait for readers, and for the link to drain. Both are over once those have said that they have all.
+	reading := s.peers.Any(func(p *peer.Peer) bool { return (p == sv.lastServed || p.Presence == peer.Here) && s.peers.Owes(p) })
+	if !reading {
+		s.links.Own.Confirmed(sv.servedAt, s.clock.Now)
+	}
+	if !reading || !s.clock.Within(sv.servedAt, gauge.TurnFor) {
 		sv.servedAt = 0
 		s.x.Rest()
 	}
