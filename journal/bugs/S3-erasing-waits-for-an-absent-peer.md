@@ -28,4 +28,4 @@ before it had read its mailboxes. A model tester suspected it from a reading. `T
 **Tests.** `TestWhatAnAbsentPeerHasNotSentPutsOffNoErasing`, and the scenarios `purge-of-a-device-that-leaves`, `snapshot-goes-with-its-checkpoint` and `key-of-an-absent-device`. Each failed before. The third and fourth rows got theirs later: `TestACheckpointBySizeWaitsAWeekForAnAbsentPeer` and `TestErasingWhatVersion1HadPurgedWaitsAWeekForAnAbsentPeer`, which fail with the limits taken out.
 [Two waits remain](S3-erasing-waits-for-a-peer-or-a-key.md).
 
-**Cost.** A snapshot's new pieces are deposited also for a peer that never comes for them. If a snapshot is over the quota and its author slow to return, another device writes a second checkpoint. Not measured.
+**Cost.** A snapshot's new pieces are deposited also for a peer that never comes for them, until it has been silent for two weeks. If a snapshot is over the quota and its author slow to return, another device writes a second checkpoint. Not measured.

@@ -71,8 +71,10 @@ func (r Record) Login() string {
 // Site returns the host in Address, if it has one.
 func (r Record) Site() string {
 	parsed, _ := site.Parse(r.Address)
-	if masked, _ := site.Parse(site.Mask(r.Address, "x")); masked.Host() != parsed.Host() {
-		return "" // What a browser would take for the host may be part of a password.
+	if shown := site.Mask(r.Address, "x"); shown != r.Address {
+		if masked, _ := site.Parse(shown); masked.Host() != parsed.Host() {
+			return "" // What a browser would take for the host may be part of a password.
+		}
 	}
 	return parsed.Host()
 }

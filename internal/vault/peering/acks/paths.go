@@ -23,6 +23,9 @@ func (ak *Acks) IsLocalOnly(path string) bool {
 
 // UncheckedTest returns a test of whether a record that is local-only is so only by edits that Unchecked counts.
 func (ak *Acks) UncheckedTest() func(path string) bool {
+	if !slices.ContainsFunc(ak.local.Graph.Authors(), ak.peers.AwaitsTipOf) {
+		return func(string) bool { return false }
+	}
 	unsynced := ak.unsyncedTest(ak.peers.AwaitsTipOf)
 	return func(path string) bool { return !unsynced(path) }
 }

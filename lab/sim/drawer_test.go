@@ -1,0 +1,22 @@
+package sim
+
+import "testing"
+
+// A checkpoint's snapshot is as large as the vault, and only erasing waits for it.
+func TestADeviceInADrawerMustAskForASnapshot(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t.Context(), 1, maxEvents, nil)
+	run := func(script string) {
+		t.Helper()
+		if failure := w.run(script).Failure; failure != nil {
+			t.Fatal(failure)
+		}
+	}
+	run("setup relays=0 mailboxes=1\nvault A B\nset B bank old\nedits B 60 4k\nsettle\nstop A\nstop B\nwait 15d\nstart B\nwait 1m")
+	began := w.counts()["B's kB"]
+	run("purge B bank\nwait 2m\nexpect B checkpoints 1")
+	if spent := w.counts()["B's kB"] - began; spent > 60 {
+		t.Errorf("a purge took %.0f kB", spent)
+	}
+	run("repeat 3 stop B ; start A ; wait 1m ; stop A ; start B ; wait 1m\nexpect B erased yes\nsettle")
+}
