@@ -13,6 +13,20 @@ import (
 // spentRetryAfter is more than any device honours, since each return costs a handshake.
 const spentRetryAfter = time.Hour
 
+// leastRationRate still carries a household's edits.
+const leastRationRate = 10_000
+
+// ration returns what one site may use at full speed, and the bytes a second that it then has. That is a quarter of the cap and an eighth
+// more in a month, so it cannot bring the cap near even by a relay and a mailbox that share one. A household may have all of its own server's.
+func (c *Config) ration() (bytes, rate int64) {
+	const month = 31 * 24 * 60 * 60
+	limit := c.Month.Cap()
+	if limit == 0 || !c.Public || len(c.Access.Tokens) > 0 {
+		return 0, 0
+	}
+	return limit / 4, max(limit/8/month, leastRationRate)
+}
+
 func (s *Server) nearCap() bool { return s.month.Stage() >= monthly.Low }
 func (s *Server) spent() bool   { return s.month.Stage() >= monthly.Spent }
 

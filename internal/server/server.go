@@ -34,6 +34,8 @@ type Config struct {
 	Month   *monthly.Meter // nil for no cap
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
+	// Public says that the server is on a published list, so that no address is its owner's, and none may use up the Month.
+	Public bool
 	// Web has a web site's certificate. With it, the TCP port also takes wss://.
 	Web *tls.Config
 	// Edition, if set, answers a request for the server list. It must not block.
@@ -85,12 +87,14 @@ func New(config Config) (*Server, error) {
 		return nil, err
 	}
 	limits := config.Limits.withDefaults()
+	rates := share.Config{Rate: limits.ByteRate, AddressRate: limits.AddrByteRate, Burst: byteBurst, Seed: rand.Uint64()}
+	rates.Ration, rates.RationRate = config.ration()
 	s := &Server{
 		key: config.Key, tls: datagram.Offer(tlsConfig), handler: config.Handler, limits: limits, intercept: config.Intercept, started: time.Now(),
 		log:       cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		gate:      gate{conns: map[*conn]struct{}{}, accounts: map[Source]*account{}, empty: make(chan struct{})},
 		hub:       hub{channels: map[wire.Name]*channel{}},
-		traffic:   share.New(share.Config{Rate: limits.ByteRate, AddressRate: limits.AddrByteRate, Burst: byteBurst, Seed: rand.Uint64()}),
+		traffic:   share.New(rates),
 		month:     config.Month,
 		edition:   config.Edition,
 		isGateway: config.IsGateway,

@@ -1,6 +1,6 @@
 # One address can use up a month's traffic, and could fill a small disk
 
-State: open
+State: fixed
 
 **Found by** a model's reading of the manual, which gave both as limits.
 
@@ -9,11 +9,13 @@ State: open
 **Fixed: the disk.** The allowance of disk follows the disk, if that is smaller.
 The manual's "two weeks" to fill a store were from before [an earlier fix](S5-one-address-denies-service.md).
 
-**Tests.** `TestAnAddressGetsAPartOfTheDiskThatThereIs`. `TestOneAddressCannotUseUpAPublicServersMonth` is expected to fail.
+**Tried for the month, and undone.** On any server with no token, a site got a quarter of the cap at full speed, and then an eighth a month or 10 kB a second.
+A household's own server was then slowed with three quarters of its cap unused, and nothing told the owner. A case in which devices use up a small cap no longer reached it. A server cannot tell its owner's address from a greedy one.
 
-**Tried for the month, and undone.** A site got a quarter of the cap at full speed, and then an eighth a month or 10 kB a second ([the code](../../lab/trials/rations-by-address.patch)).
-A household's own server with no token was then slowed with three quarters of its cap unused, and nothing told the owner. A case in which devices use up a small cap no longer reached it.
-That is a stall in plain use, traded for a guard that a flood gets round. A server cannot tell its owner's address from a greedy one.
+**Fixed: the month.** The same ration, but only on a server that joins a pool or follows a published list. Such a one knows that it is there for strangers, and their devices have other servers. A household's guard is its token, which `daemon --serve` always has.
+Counting the addresses that a server has seen would need no flag, but a household's phones have many. A public server that follows no list has no ration, and a restart renews each.
+
+**Tests.** `TestAnAddressGetsAPartOfTheDiskThatThereIs`, `TestASiteIsHeldToItsRationAndOthersAreNot`, and `TestOneAddressCannotUseUpAPublicServersMonth`, which failed before. Its public server is now one on a list, and it also holds that a household's is not slowed.
 
 **What no ration covers.**
 

@@ -1,12 +1,15 @@
 package mailbox
 
 import (
+	"errors"
 	"hash/maphash"
 	"net/netip"
 	"testing"
 
+	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server"
+	"keystead.example/keystead/internal/server/gateway"
 )
 
 func TestAllGatewaysTogetherAddOnlyAFewAddressesBytes(t *testing.T) {
@@ -32,4 +35,21 @@ func TestAllGatewaysTogetherAddOnlyAFewAddressesBytes(t *testing.T) {
 	if a.limit(0, source(200), Ample()).Parts < daily/2 || a.limit(day, source(0), Ample()).Parts < daily/2 {
 		t.Error("another address is held to their cap, or that does not pass")
 	}
+}
+
+// The client keeps to what each of a few gateways allows one address.
+func TestOneClientLeavesOtherGatewaysRoom(t *testing.T) {
+	const used, piece = 8, 1 << 20
+	a := &allowances{boxes: 1000, bytes: 1.25 * gateway.DailyBulk, seed: maphash.MakeSeed(), accounts: map[uint16]account{}, isGateway: func(netip.Addr) bool { return true }}
+	source := func(n int) server.Source { return server.SourceOf(netip.AddrFrom4([4]byte{192, 0, 2, byte(n)})) }
+	for n := range used {
+		for sent := 0; sent < gateway.DailyBulk && a.limit(0, source(n), Ample()).Parts >= piece; sent += piece {
+			a.charge(0, source(n), &Result{Cost: piece})
+		}
+	}
+	var wrong error
+	if a.limit(0, source(used), Ample()).Parts < piece {
+		wrong = errors.New("a browser at another gateway has no room for a megabyte")
+	}
+	knownbug.Shows(t, "one-client-spends-what-all-gateways-may-add", wrong)
 }

@@ -137,7 +137,7 @@ func Run(ctx context.Context, o Options) (err error) {
 	}
 	registry := newRegistry()
 	metrics := o.pair.registerer(o.Role, registry)
-	config := server.Config{Key: key, Access: o.access.inForce, Limits: o.Limits, Month: o.month, Logger: o.Logger, Metrics: metrics, Intercept: o.Intercept}
+	config := server.Config{Key: key, Access: o.access.inForce, Limits: o.Limits, Month: o.month, Public: o.Follow != "", Logger: o.Logger, Metrics: metrics, Intercept: o.Intercept}
 	var list *listcopy.Copy
 	if o.Follow != "" {
 		var stop func()

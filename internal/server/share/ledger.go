@@ -30,7 +30,9 @@ type Config struct {
 	Rate        int64         // in all
 	AddressRate int64         // for one address
 	Burst       time.Duration // how much unused rate is saved up
-	Seed        uint64        // a secret
+	// A site may use Ration at those rates, and earns it back at RationRate.
+	Ration, RationRate int64
+	Seed               uint64 // a secret
 }
 
 // Ledger holds traffic to two rates. What is spent beyond them becomes its Payer's own debt, so nobody waits for
@@ -42,7 +44,8 @@ type Ledger struct {
 	mu        sync.Mutex
 	settled   time.Duration // when debts were last paid. What the rates have earned since is kept for those
 	all       bucket
-	addresses *[1 << addressBits]bucket // nil until it is needed
+	addresses []bucket // nil until it is needed
+	rations   []bucket // likewise
 	root      account
 	accounts  map[key]*account // all that have a debt
 	waiters   int
@@ -163,9 +166,11 @@ func (l *Ledger) credit(b bucket, rate int64) int64 {
 	if rate == 0 {
 		return math.MaxInt64
 	}
-	ahead := max(float64(b)-l.settled.Seconds(), 0)
-	return max(int64((l.config.Burst.Seconds()-ahead)*float64(rate)), 0)
+	return max(int64((l.config.Burst.Seconds()-l.ahead(b))*float64(rate)), 0)
 }
+
+// ahead returns the seconds until a bucket is full again.
+func (l *Ledger) ahead(b bucket) float64 { return max(float64(b)-l.settled.Seconds(), 0) }
 
 func (l *Ledger) debit(b *bucket, rate, n int64) {
 	if rate > 0 {
@@ -177,23 +182,40 @@ func (l *Ledger) debit(b *bucket, rate, n int64) {
 func (l *Ledger) take(address datagram.Network, n int64) int64 {
 	n = min(n, l.credit(l.all, l.config.Rate))
 	if address != 0 {
-		own := l.bucketOf(uint64(address))
-		n = min(n, l.credit(*own, l.config.AddressRate))
+		own := l.bucketOf(&l.addresses, uint64(address))
+		ration := l.rationOf(address)
+		n = min(n, l.credit(*own, l.config.AddressRate), l.leftOf(ration))
 		if site, rate := l.siteRate(address); site != nil {
 			n = min(n, l.credit(*site, rate))
 			l.debit(site, rate, n)
 		}
 		l.debit(own, l.config.AddressRate, n)
+		l.debit(ration, l.config.RationRate, n)
 	}
 	l.debit(&l.all, l.config.Rate, n)
 	return n
 }
 
-func (l *Ledger) bucketOf(name uint64) *bucket {
-	if l.addresses == nil {
-		l.addresses = new([1 << addressBits]bucket)
+func (l *Ledger) bucketOf(table *[]bucket, name uint64) *bucket {
+	if *table == nil {
+		*table = make([]bucket, 1<<addressBits)
 	}
-	return &l.addresses[name*(l.config.Seed|1)>>(64-addressBits)]
+	return &(*table)[name*(l.config.Seed|1)>>(64-addressBits)]
+}
+
+// rationOf returns the bucket of an address's site, or nil if there are no rations.
+func (l *Ledger) rationOf(address datagram.Network) *bucket {
+	if l.config.RationRate == 0 {
+		return nil
+	}
+	return l.bucketOf(&l.rations, uint64(SiteOf(address.Addr())))
+}
+
+func (l *Ledger) leftOf(ration *bucket) int64 {
+	if ration == nil {
+		return math.MaxInt64
+	}
+	return max(l.config.Ration-int64(l.ahead(*ration)*float64(l.config.RationRate)), 0)
 }
 
 // siteRate returns the bucket and rate of an address's IPv6 site, or nil if it has none.
@@ -201,7 +223,7 @@ func (l *Ledger) siteRate(address datagram.Network) (*bucket, int64) {
 	if address == 0 || address.Addr().Is4() {
 		return nil, 0
 	}
-	return l.bucketOf(^uint64(SiteOf(address.Addr()))), siteRates * l.config.AddressRate // ^ tells it from its first address
+	return l.bucketOf(&l.addresses, ^uint64(SiteOf(address.Addr()))), siteRates * l.config.AddressRate // ^ tells it from its first address
 }
 
 func (l *Ledger) borrow(p *Payer, n int64) {

@@ -130,3 +130,18 @@ func TestEveryDebtIsPaidAndEveryWaiterResumed(t *testing.T) {
 		}
 	})
 }
+
+func TestASiteIsHeldToItsRationAndOthersAreNot(t *testing.T) {
+	const ration, rate, period = 10 << 20, 10 << 10, 100 * time.Second
+	l := New(Config{AddressRate: 1 << 20, Burst: time.Second, Ration: ration, RationRate: rate, Seed: 0x9e3779b97f4a7c15})
+	greedy := []*sender{{Payer: payer("2001:db8:1:1::1", 1), size: 4096}, {Payer: payer("2001:db8:1:2::1", 2), size: 4096}}
+	run(l, period, greedy, func(now time.Duration) {
+		if l.Spend(now, payer("192.0.2.1", 3), 2*Grace) || l.Spend(now, payer("2001:db8:1:1::1", 4), 1000) {
+			t.Fatalf("a stranger's transfer or a neighbour's password waited at %v", now)
+		}
+	})
+	want := ration + rate*int(period/time.Second)
+	if sent := greedy[0].sent + greedy[1].sent; sent < want*95/100 || sent > want+4*Grace {
+		t.Errorf("the site sent %d bytes, want about %d", sent, want)
+	}
+}
