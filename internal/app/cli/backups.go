@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"keystead.example/keystead"
@@ -15,7 +13,6 @@ import (
 	"keystead.example/keystead/internal/app/cli/progress"
 	"keystead.example/keystead/internal/app/cli/prose"
 	"keystead.example/keystead/internal/app/cli/settings"
-	"keystead.example/keystead/internal/app/cli/system"
 	"keystead.example/keystead/internal/app/daemon"
 	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/device/rotation"
@@ -66,16 +63,12 @@ func (a *app) setBackupFolder(folder string) (err error) {
 // offerBackups follows init, which has succeeded whatever comes of this.
 func (a *app) offerBackups() {
 	const later = "`keystead config set backup-folder DIR` has the daemon keep backups; without one, to lose your only device is to lose the vault."
-	// A script that was started from a terminal must not begin to wait.
-	for os.Getenv(console.EnvPassphraseFile) == "" && system.IsTerminal(os.Stdin) && system.IsTerminal(os.Stdout) {
+	for hasPerson() {
 		folder, err := a.console.ReadAnswer("Folder for backups, best on another disk or in a cloud (Enter alone skips this):")
 		if err != nil || folder == "" {
 			break
 		}
-		if home, err := os.UserHomeDir(); err == nil && strings.HasPrefix(folder, "~/") { // No shell has seen it.
-			folder = filepath.Join(home, folder[2:])
-		}
-		if err = a.setBackupFolder(folder); err == nil {
+		if err = a.setBackupFolder(inHome(folder)); err == nil {
 			return
 		}
 		console.Warn("%v", err)

@@ -58,6 +58,13 @@ func (a *app) initCmd() *cobra.Command {
 		case !errors.Is(err, keystead.ErrNoVault):
 			return err
 		}
+		meet := meeting{servers: setup.Servers}
+		if meet.servers == nil {
+			if meet, err = a.askHowToMeet(); err != nil {
+				return err
+			}
+		}
+		setup.Servers = meet.servers
 		if setup.Passphrase, err = a.console.FirstPassphrase(); err != nil {
 			return err
 		}
@@ -80,14 +87,14 @@ func (a *app) initCmd() *cobra.Command {
 		console.Say("To recover you also need the data: any surviving device's folder, or a file from `keystead backup`.")
 		console.Say("Made a vault in %s.", cfg.Options.Dir)
 		console.Say("Next, pair a second device with `keystead invite`; until then every edit is local-only.")
-		if setup.Servers == nil {
+		if meet.arrange(cfg.Options.Dir); meet.servers == nil && !meet.serves {
 			console.Say("With no server list, devices sync on the local network; `keystead servers set FILE` adds one.")
 		}
 		if err := vault.Close(); err != nil {
 			return err
 		}
 		a.saySettings()
-		if os.Getenv(console.EnvPassphraseFile) == "" { // A script that was started from a terminal must not begin to wait.
+		if hasPerson() {
 			a.askWordsBack(key)
 		}
 		a.offerBackups()
