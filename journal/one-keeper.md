@@ -1,7 +1,7 @@
 # One device keeps an absent peer's backlog
 
 **The problem.** Each device that saved uploaded all that an absent peer lacked, to three mailboxes, though another had left the same pages there. Another's deposit counted only if it had everything, and one's own new edit ends that. Two smaller costs had the same root: each wake read the sleepers' heads again, and cut the backlog into pages for each answer of each mailbox.
-The rules are in [the specification](../docs/spec/sync.md#keepers).
+The rules are in [the specification](../docs/spec/sync.md#suppliers), which calls that device the backlog's supplier.
 
 ## Options
 

@@ -1,7 +1,7 @@
 # The pool's keeper
 
 **Decision.** One process admits servers that sign a registration, probes them as two devices would, and signs the list under a charter. Its decisions are in `server/pool`, which has no I/O and no clock.
-When it cannot tell a server's fault from its own, it changes nothing. [The manual](../docs/operate/pools.md) has the rules. A [device that keeps a backlog](one-keeper.md) is another thing with the same name.
+When it cannot tell a server's fault from its own, it changes nothing. [The manual](../docs/operate/pools.md) has the rules. A [device that keeps a backlog](one-keeper.md) is another thing, which the docs call its supplier.
 
 ## The problem
 
@@ -104,7 +104,7 @@ So the link binds long before the core, at 205 kB a list. That is the worst case
 ## Not built, and not known
 
 - Weights are claims, held down by age, vouching and network. Nothing measures capacity, or shows a server's real share.
-- No run has had public addresses, `wss://`, a network's delay or a keeper with ACME. Draining is tested only by itself.
+- No run has had public addresses, `wss://` or a network's delay. The keeper's ACME has met only Pebble, Let's Encrypt's test server. Draining is tested only by itself.
 - In a pool with no vouched or week-old servers in three networks, silent strangers still delay every retirement by 30 rounds. Somebody with addresses in hundreds of networks can still crowd out strangers' registrations.
 - A server can pass probes and fail devices, since the keeper's address gives it away. A convicted one can come back with a new key, on probation.
 - Where a proxy, an app's dialer or a browser resolves a name, the device cannot check it.

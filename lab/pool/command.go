@@ -80,6 +80,7 @@ type run struct {
 	calendar calendar
 	editions editions
 	proofs   sync.Map // has the key of each mailbox against which a device holds a proof
+	mended   sync.Map // by a spoilt server's address, when it was mended, or the zero time
 
 	mu         sync.Mutex
 	out        io.Writer

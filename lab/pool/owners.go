@@ -160,14 +160,11 @@ func (o *owner) inTurns(ctx, editing context.Context) error {
 			return err
 		}
 		syncing, cancel := context.WithTimeout(ctx, promised)
-		what, began := "a sync ends, having heard enough mailboxes", time.Now()
+		began := time.Now()
 		err := o.devices[i].Sync(syncing)
-		if errors.Is(err, keystead.ErrUnreached) || errors.Is(err, keystead.ErrBehind) {
-			what = "a sync ends, and says that it has not"
-		}
 		o.devices[i].options.Logger.Info("the lab's sync has ended", "took", time.Since(began), "error", err)
 		cancel()
-		o.measured(what, time.Since(began))
+		o.measured(o.judgeSync(o.name, began, err), time.Since(began))
 		o.close()
 	}
 	return nil

@@ -123,6 +123,7 @@ func (v *volunteers) spoil(role wire.Role, f fault) error {
 		return fmt.Errorf("no %s is left that is well", role)
 	}
 	s.trouble = &trouble{fault: f, what: fmt.Sprintf("a %s leaves: %s", role, f), since: v.keeperUp, shown: !f.needsProof()}
+	v.mended.Store(s.Listen, time.Time{})
 	switch f {
 	case dead:
 		s.kill()
@@ -176,6 +177,9 @@ func (v *volunteers) mend(s *volunteer, proved bool) error {
 		return nil
 	}
 	s.trouble = &trouble{what: "a mended server is back", since: v.keeperUp, shown: true}
+	if !s.hasLied {
+		defer func() { v.mended.Store(s.Listen, time.Now()) }()
+	}
 	if f == hangs {
 		return s.process.Freeze(false)
 	}
