@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"keystead.example/keystead/internal/device/doctor"
+	"keystead.example/keystead/internal/device/rounds"
 	"keystead.example/keystead/internal/device/wording"
 	"keystead.example/keystead/internal/host/paths"
 	"keystead.example/keystead/internal/lists"
@@ -224,7 +226,7 @@ type Check struct {
 }
 
 // Doctor tries a round of sync and every path, and says what stands in the way. Its check "sync" fails, with
-// the same words, whenever Sync does for more than a local-only edit.
+// the same words and the numbers of mailboxes behind them, whenever Sync does for more than a local-only edit.
 func (v *Vault) Doctor(ctx context.Context) []Check {
 	_ = v.driver.Acquire()
 	defer v.driver.Release(ctx)
@@ -282,7 +284,8 @@ func syncCheck(round error) Check {
 	default:
 		check.Hint = "see `keystead status`"
 	}
-	check.Detail = round.Error()
+	counts, _ := errors.AsType[rounds.UnreachedError](round)
+	check.Detail = strings.Join(append([]string{round.Error()}, counts.Needs...), "; ")
 	return check
 }
 

@@ -1354,3 +1354,10 @@ These follow [new commands](retiring.md), and have had no second reader.
 
 - The transcript `names` wants the refusal of a taken name to offer a free one, where it wanted the words "another --name". `TestTerminal` answers the new question about a backup folder.
 - The simulator's check `refused` excuses a device whose own request to retire stands. `erasure` lets a device ask about its own answer to a request, and no longer takes that for confirmed.
+
+## Fewer words from `sync`
+
+These follow [new wording](fewer-words.md), and have had no second reader. No exit code has changed.
+
+- The transcript `unreached` wants one error that names the servers' silence and the unheard device, where it wanted a warning and an error. `sync_claims` wants "too few mailboxes" without the two numbers when no server answers; `test/sync_unread_test.go` still holds the library's numbers.
+- `TestADeviceWithNoKnownPeerReadsAsManyMailboxes` wants "needs 2 of 3" of `Doctor`, where it wanted that of `Sync`. `Sync` must still fail, and name the mailbox.

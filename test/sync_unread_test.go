@@ -135,8 +135,11 @@ func testADeviceWithNoKnownPeerReadsAsManyMailboxes(t *testing.T) {
 	only, mailboxes := w.create("only"), w.listedMailboxes()
 	w.refuse(only, mailboxes[1:]...)
 	err := only.Sync(w.context(only))
-	if w.is(err, keystead.ErrUnreached); !strings.Contains(err.Error(), "needs 2 of 3") || !strings.Contains(err.Error(), mailboxes[1]) {
-		t.Errorf("Sync does not say what it needs: %v", err)
+	if w.is(err, keystead.ErrUnreached); !strings.Contains(err.Error(), mailboxes[1]) {
+		t.Errorf("Sync does not say what it could not read: %v", err)
+	}
+	if checks := only.Doctor(w.context(only)); !slices.ContainsFunc(checks, func(c keystead.Check) bool { return !c.OK && strings.Contains(c.Detail, "needs 2 of 3") }) {
+		t.Errorf("Doctor does not say what it needs: %v", checks)
 	}
 	w.refuse(only, mailboxes[0])
 	w.ok(only.Sync(w.context(only)))

@@ -118,6 +118,7 @@ func (a *app) root() *cobra.Command {
 	group("Recovery", a.paperKeyCmd(), a.backupCmd(), a.recoverCmd(), a.renewCmd())
 	group("Other programs", a.importCmd(), a.exportCmd(), a.runCmd(), a.gitCredentialCmd(), a.browserCmd(), a.sshAgentCmd())
 	root.AddCommand(a.versionCmd(), a.clearClipboardCmd())
+	shortenHelp(root)
 	return root
 }
 

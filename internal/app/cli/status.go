@@ -14,6 +14,7 @@ import (
 	"keystead.example/keystead/internal/app/cli/console"
 	"keystead.example/keystead/internal/app/cli/describe"
 	"keystead.example/keystead/internal/app/cli/exit"
+	"keystead.example/keystead/internal/app/cli/progress"
 	"keystead.example/keystead/internal/app/cli/prose"
 	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/device/wording"
@@ -39,7 +40,9 @@ func (a *app) statusCmd() *cobra.Command {
 		case len(status.Alarms) > 0:
 			return exit.Status(exit.Alarm)
 		case check:
+			p := progress.Start("checking the store")
 			_, err := ask(a, ops.Verify)
+			p.Stop()
 			// While edits are missing, a peer's word cannot be checked, so that even its own edits count as local-only.
 			missing := slices.ContainsFunc(status.Doubts, func(d keystead.Doubt) bool { return d.Reason != keystead.DoubtUnvouched })
 			if missing && status.LocalOnly == status.Unchecked {
@@ -87,6 +90,8 @@ func (a *app) printStatus(s keystead.Status) {
 	if a.client.ViaDaemon() {
 		running = "running, " + prose.When(!s.Locked, "un") + "locked"
 	}
+	a.line("%s", describe.Verdict(s))
+	a.line("")
 	a.line("device:     %s (%s)", s.Device, s.Standing)
 	a.line("daemon:     %s", running)
 	a.line("head:       %s (%s)", s.Fingerprint, prose.ShortID(s.Head))

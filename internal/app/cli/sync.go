@@ -25,7 +25,7 @@ import (
 
 func (a *app) syncCmd() *cobra.Command {
 	var timeout time.Duration
-	cmd := a.command("sync", "Do one round by every path; exit 0 if nothing is local-only or left for this device", 0, 0, func([]string) error {
+	cmd := a.command("sync", "Exchange edits now, by every path; exit 0 if nothing is local-only or left for this device", 0, 0, func([]string) error {
 		if timeout <= 0 {
 			return exit.Usagef("--timeout must be more than zero")
 		}
@@ -85,12 +85,16 @@ func (a *app) reportSync(verdict error) error {
 	for i, d := range status.Devices {
 		status.Devices[i].Current = d.Current && (d.Self || !slices.Contains(report.Unheard, d.Name))
 	}
-	a.warnIfUnreached(status.Paths)
-	if len(report.Unheard) > 0 && !errors.Is(verdict, keystead.ErrUnreached) {
-		console.Warn("no word from %s: edits made there may be missing here", describe.QuotedNames(report.Unheard))
-	}
 	left := report.Left
-	warnIfNotLeft(left)
+	if offline := offline(verdict, status, report); offline != nil {
+		verdict = offline
+	} else {
+		warnIfUnreached(status.Paths)
+		if len(report.Unheard) > 0 && !errors.Is(verdict, keystead.ErrUnreached) {
+			console.Warn("no word from %s: edits made there may be missing here", describe.QuotedNames(report.Unheard))
+		}
+		warnIfNotLeft(left)
+	}
 	if a.json {
 		err = a.printJSON(struct {
 			statusJSON
@@ -143,20 +147,41 @@ func shortfall(verdict error, status keystead.Status) error {
 	return localOnly(status)
 }
 
-// warnIfUnreached keeps a round that reached no server from passing for one with no news.
-func (a *app) warnIfUnreached(paths []keystead.PathInfo) {
-	servers, direct := 0, false
-	for _, p := range paths {
+// serversDown counts the servers if none of them is reached, and says whether a device is linked directly.
+func serversDown(paths []keystead.PathInfo) (servers int, direct bool) {
+	for _, p := range describe.ByAddress(paths) {
 		switch {
 		case p.Role == "direct":
 			direct = direct || p.Up
 		case p.Up:
-			return
+			return 0, direct
 		default:
 			servers++
 		}
 	}
-	if servers > 0 {
+	return servers, direct
+}
+
+// offline puts the commonest failure, a round that reached nobody, in one sentence. For any other it returns nil.
+func offline(verdict error, status keystead.Status, report keystead.SyncReport) error {
+	servers, direct := serversDown(status.Paths)
+	if servers == 0 || direct || !errors.Is(verdict, keystead.ErrUnreached) || errors.Is(verdict, keystead.ErrBehind) {
+		return nil
+	}
+	text := "cannot reach your server" + prose.When(servers > 1, "s") + prose.When(len(report.Unheard) > 0, ", and no word from "+describe.QuotedNames(report.Unheard)) +
+		", so edits made elsewhere may be missing here"
+	if n := status.LocalOnly; n > 0 {
+		text += "; " + prose.Count(n, "edit") + prose.When(n == 1, " is") + prose.When(n > 1, " are") + " still local-only"
+	}
+	if left := report.Left; left != nil && left.Mailboxes < left.Needed {
+		text += "; the newest edits reached too few mailboxes"
+	}
+	return exit.WithHint(exit.Reword(verdict, "%s", text), "your edits are safe on this device; `keystead doctor` says what is in the way")
+}
+
+// warnIfUnreached keeps a round that reached no server from passing for one with no news.
+func warnIfUnreached(paths []keystead.PathInfo) {
+	if servers, direct := serversDown(paths); servers > 0 {
 		console.Warn("no server was reached (%d tried), so edits made on %s may be missing here; `keystead doctor` says why",
 			servers, cmp.Or(prose.When(direct, "devices with no direct link"), "other devices"))
 	}

@@ -63,9 +63,28 @@ func unreached(v tally.Verdict) error {
 		clauses = slices.Insert(clauses, 0, errs.ErrUnreached.Error())
 	}
 	if len(clauses) == 0 { // It knows of no peer.
-		return unreachedError(whyShort(v.Read, false))
+		clauses = []string{whyShort(v.Read, false)}
 	}
-	return unreachedError(strings.Join(clauses, "; "))
+	return UnreachedError{strings.Join(clauses, "; "), needs(v)}
+}
+
+// needs says how many mailboxes would have done, for each list of which too few were read.
+func needs(v tally.Verdict) (all []string) {
+	var short []tally.Count
+	if len(v.Missing) == 0 {
+		short = append(short, v.Read)
+	}
+	for _, u := range v.Missing {
+		if u.Short != nil {
+			short = append(short, *u.Short)
+		}
+	}
+	for _, read := range short {
+		if text := fmt.Sprintf("this device needs %d of %s", read.Needed, mailboxes(len(read.Place))); len(read.Place) > 0 && !slices.Contains(all, text) {
+			all = append(all, text)
+		}
+	}
+	return all
 }
 
 func whyUnheard(u tally.Unheard) string {
@@ -103,7 +122,7 @@ func whyShort(read tally.Count, onEarlierList bool) string {
 	if onEarlierList {
 		advice = " (it was last on an earlier list of servers; if those are gone, sync with it nearby or by bundle, or remove it)"
 	}
-	return fmt.Sprintf("this device needs %d of %s, and %s%s", read.Needed, mailboxes(len(read.Place)), strings.Join(faults, ", and "), advice)
+	return "this device " + cmp.Or(strings.Join(faults, ", and "), "read too few mailboxes") + advice
 }
 
 func mailboxes(n int) string {
@@ -113,11 +132,15 @@ func mailboxes(n int) string {
 	return strconv.Itoa(n) + " mailboxes"
 }
 
-// unreachedError is ErrUnreached in other words.
-type unreachedError string
+// UnreachedError is ErrUnreached in other words.
+type UnreachedError struct {
+	text string
+	// Needs has the counts behind it, which only the doctor shows.
+	Needs []string
+}
 
-func (e unreachedError) Error() string { return string(e) }
-func (unreachedError) Unwrap() error   { return errs.ErrUnreached }
+func (e UnreachedError) Error() string { return e.text }
+func (UnreachedError) Unwrap() error   { return errs.ErrUnreached }
 
 // lacks names what the device knows that it has yet to receive.
 func (r round) lacks(known status.Status) (what []string) {

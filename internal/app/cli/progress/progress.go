@@ -12,12 +12,8 @@ import (
 	"keystead.example/keystead/internal/app/cli/system"
 )
 
-// The pause before, and between, two reports on long work. A log gets a line
-// for each, so it gets fewer.
-const (
-	progressOnTerminal = 500 * time.Millisecond
-	progressInLog      = 5 * time.Second
-)
+// pause comes before, and between, two reports on long work.
+const pause = 500 * time.Millisecond
 
 // screen is the last line of standard error, which progress shares with questions and messages.
 var screen struct {
@@ -48,7 +44,7 @@ func HoldScreen() (release func()) {
 	}
 }
 
-// Line reports on work that turns out to be long. Quick work prints nothing. screen guards it.
+// Line reports on work that turns out to be long. Quick work prints nothing, nor does any with no terminal. screen guards it.
 type Line struct {
 	timer   *time.Timer
 	stopped bool
@@ -58,28 +54,22 @@ type Line struct {
 
 func Start(label string) *Line {
 	p := new(Line)
-	terminal, pause, start := system.IsTerminal(os.Stderr), progressInLog, time.Now()
-	if terminal {
-		pause = progressOnTerminal
-	}
+	terminal, start := system.IsTerminal(os.Stderr), time.Now()
 	screen.Lock()
 	defer screen.Unlock()
 	p.timer = time.AfterFunc(pause, func() {
 		screen.Lock()
 		defer screen.Unlock()
-		if p.stopped {
+		if p.stopped || !terminal {
 			return
 		}
 		p.timer.Reset(pause)
-		switch text := prose.Safe(label + ": " + prose.Phrases(p.detail, prose.Span(time.Since(start)))); {
-		case screen.holders > 0:
+		if screen.holders > 0 {
 			start = time.Now()
-		case terminal:
-			eraseProgress()
-			screen.width, _ = fmt.Fprint(os.Stderr, text)
-		default:
-			fmt.Fprintln(os.Stderr, text)
+			return
 		}
+		eraseProgress()
+		screen.width, _ = fmt.Fprint(os.Stderr, prose.Safe(label+": "+prose.Phrases(p.detail, prose.Span(time.Since(start)))))
 	})
 	return p
 }
