@@ -20,7 +20,7 @@ func shortenHelp(root *cobra.Command) {
 			return
 		}
 		var text strings.Builder
-		fmt.Fprintf(&text, "%s\n\nUsage:\n  keystead COMMAND\n\nEveryday commands:\n", root.Short)
+		fmt.Fprintf(&text, "%s\n\nUsage:\n  keystead [command]\n\nEveryday commands:\n", root.Short)
 		for _, name := range everyday {
 			found, _, _ := root.Find([]string{name})
 			fmt.Fprintf(&text, "  %-8s %s\n", name, found.Short)
