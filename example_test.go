@@ -105,3 +105,30 @@ func ExampleJoin() {
 	}
 	// Output: swordfish
 }
+
+// An app keeps a record's ID, and finds it after the owner has renamed it. The Version then aims an edit at that record.
+func ExampleVault_GetByID() {
+	root, err := os.MkdirTemp("", "keystead")
+	check(err)
+	defer func() { check(os.RemoveAll(root)) }()
+	v, _, err := keystead.Create(context.Background(), scratch(root, "laptop", keystead.Network{}), keystead.Setup{Name: "laptop", Passphrase: []byte("a long passphrase")})
+	check(err)
+	defer v.Close()
+
+	_, err = v.Add("Google", map[string]string{"password": "hunter2"})
+	check(err)
+	record, err := v.Get("Google")
+	check(err)
+	id := record.ID
+	_, err = v.Move("Google", "work/mail")
+	check(err)
+
+	record, err = v.GetByID(id)
+	check(err)
+	_, err = v.Put(keystead.Change{Path: record.Path, Base: record.Version, Set: map[string]string{"password": "swordfish"}})
+	check(err)
+	record, err = v.GetByID(id)
+	check(err)
+	fmt.Println(record.Path, record.Fields["password"])
+	// Output: work/mail swordfish
+}

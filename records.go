@@ -193,6 +193,22 @@ func (v *Vault) Get(path string) (Record, error) {
 	return r, err
 }
 
+// GetByID is Get for the record with this ID, whatever its path has become. If two devices turn out to have made the same
+// record, both IDs find it, and the result has one of them. To change it, use its Version, as in Change.Base or MoveVersion.
+func (v *Vault) GetByID(id string) (Record, error) {
+	return driver.Query(v.driver, func(s *records.State) (Record, error) {
+		found, held, err := s.ByID(id)
+		if err != nil {
+			return Record{}, v.unlessInDoubt(err, held)
+		}
+		r := v.wholeRecord(found, v.sharedDoubts())
+		if r.Trashed {
+			return Record{}, r.Doubts.qualify(errs.Public(records.InTrash(r.Path)))
+		}
+		return r, nil
+	})
+}
+
 // Inspect is Get for any path that List gives, the trash included.
 func (v *Vault) Inspect(path string) (r Record, err error) {
 	narrow := func(bases []records.Base, batches []records.Batch) *records.State {
@@ -214,11 +230,16 @@ func (v *Vault) inspect(s *records.State, path string) (Record, error) {
 
 // unlessLacking adds to the error for something that is not at a path why the device may only lack it. It must be called under the lock.
 func (v *Vault) unlessLacking(s *records.State, path string, err error) error {
+	return v.unlessInDoubt(err, s.HeldAt(path))
+}
+
+// unlessInDoubt is unlessLacking for a caller that knows whether a held edit has what was asked for.
+func (v *Vault) unlessInDoubt(err error, held bool) error {
 	if !errors.Is(err, records.ErrNotFound) {
 		return err
 	}
 	doubts := v.sharedDoubts()
-	if s.HeldAt(path) {
+	if held {
 		doubts = slices.Insert(doubts, 0, heldDoubt("a held edit has values for it", nil))
 	}
 	return doubts.qualify(err)

@@ -8,6 +8,9 @@ import (
 // Get returns a record, as JSON.
 func (v *Vault) Get(path string) (string, error) { return show(v, ops.Get, path) }
 
+// GetByID is Get for the record with this "id", whatever its path has become.
+func (v *Vault) GetByID(id string) (string, error) { return show(v, ops.GetByID, id) }
+
 // Inspect is Get for any path that List gives, the trash included.
 func (v *Vault) Inspect(path string) (string, error) { return show(v, ops.Inspect, path) }
 

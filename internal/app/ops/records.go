@@ -37,6 +37,7 @@ type (
 var (
 	Get         = shaped(method("get", NeedsKeys, (*vault).Get), newRecord)
 	GetAll      = shaped(method("get-all", NeedsKeys, func(v *vault, paths []string) ([]keystead.Record, error) { return v.GetAll(paths...) }), newRecords)
+	GetByID     = shaped(method("get-by-id", NeedsKeys, (*vault).GetByID), newRecord)
 	Inspect     = shaped(method("inspect", NeedsKeys, (*vault).Inspect), newRecord)
 	Logins      = shaped(method("logins", NeedsKeys, (*vault).Logins), newRecords)
 	HTTPLogins  = shaped(method("http-logins", NeedsKeys, (*vault).HTTPLogins), newRecords)

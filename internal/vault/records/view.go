@@ -131,6 +131,20 @@ func (s *State) Get(path string) (Record, error) {
 	return s.whole(r), nil
 }
 
+// ByID returns the record in which the changes with this ID are shown, also if it is in the trash.
+// If there is none, held says whether a held edit would make one.
+func (s *State) ByID(id string) (_ Record, held bool, _ error) {
+	raw, err := hex.DecodeString(id)
+	if err != nil || len(raw) != 8 {
+		return Record{}, false, fmt.Errorf("%w record ID %.40q", ErrInvalid, id)
+	}
+	r := s.Shown(binary.BigEndian.Uint64(raw))
+	if r == nil || !r.visible {
+		return Record{}, r != nil && r.tally.Held > 0, NotFoundError(id)
+	}
+	return s.whole(r), false, nil
+}
+
 func (s *State) whole(r *Merged) Record {
 	h := r.Heads(make(Heads, 0, 16))
 	out := s.summary(Named{s.ShownPath(r), r}, h)

@@ -20,7 +20,9 @@ func TestTheGravestTroubleIsTheVerdict(t *testing.T) {
 		{func() { s.BackupTrouble = "full" }, "attention: backups"},
 		{func() { s.Conflicts = 2 }, "attention: 2 records in conflict"},
 		{func() { s.Unconfirmed = make([]keystead.UnconfirmedRemoval, 1) }, "attention: a change of devices"},
-		{func() { s.Devices = append(s.Devices, keystead.Device{State: keystead.Removed, Pending: []string{"b"}}) }, "waiting: not every device"},
+		{func() {
+			s.Devices = append(s.Devices, keystead.Device{State: keystead.Removed, Pending: []string{"b"}})
+		}, "waiting: not every device"},
 		{func() { s.LocalOnly = 1 }, "waiting: 1 edit saved here"},
 		{func() { s.Devices = s.Devices[:1] }, "attention: no other device"},
 		{func() { s.Doubts = make(keystead.Doubts, 1) }, "attention: what this device shows"},
