@@ -1,7 +1,6 @@
 // Takes the page's calls to the device in this tab's worker.
 
 import { connect } from "./port.js";
-import { version } from "./version.js";
 
 // The content policy lets only this make the address of a script.
 const scripts = window.trustedTypes?.createPolicy("keystead", { createScriptURL: (name) => name });
@@ -17,8 +16,7 @@ export const refusal =
       ? ""
       : "This address does not begin with https, so the browser will not keep a vault for it.";
 
-// The worker is named after the cache that sw.js keeps.
-export const device = refusal ? undefined : connect(new Worker(script("worker.js"), { type: "module", name: `keystead ${version}` }));
+export const device = refusal ? undefined : connect(new Worker(script("worker.js"), { type: "module" }));
 
 /** WebKitGTK cannot be asked. */
 export const isPersistent = async () => !!(await navigator.storage?.persisted());

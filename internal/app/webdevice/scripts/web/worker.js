@@ -15,13 +15,7 @@ function end(why) {
 
 const go = new Go();
 go.env = { GODEBUG: "clobberfree=1" }; // so that a lock overwrites the secrets that it frees
-
-/** A worker that has a name finds the program in the cache of that name. Through a service worker it would take twice as long. */
-async function findProgram() {
-  const kept = self.name && (await self.caches?.match("device.wasm", { cacheName: self.name, ignoreVary: true }).catch(() => {}));
-  return kept || fetch("device.wasm");
-}
-const program = WebAssembly.instantiateStreaming(findProgram(), go.importObject);
+const program = WebAssembly.instantiateStreaming(fetch("device.wasm"), go.importObject);
 
 /** @type {(device: Device) => void} */
 let becomeReady;
