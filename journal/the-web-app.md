@@ -38,6 +38,8 @@ Two builds gave the same hash. They shared a build cache, so that is weak eviden
 
 ## Figures
 
+These are of the first version. [Later work](the-web-apps-speed.md) has today's, and the kills in all three engines.
+
 `go test ./test/browser -v -run Measure -measure -parallel 1`, with 3,000 records, of which 300 were saved singly. It ran on four cores of its own, but the machine's load was over 100, and the runs vary by a third.
 Times are in seconds, the median (worst) of three; pairing ran once. "Slow" lets the browser run for 5 ms in each 20.
 
