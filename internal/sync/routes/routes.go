@@ -152,6 +152,9 @@ func (m *Map) addEditions(list *serverlist.List) {
 	secret, removal := r.Places.Rendezvous()
 	lists, otherList := r.Places.EarlierLists()
 	m.outdated = append(m.outdated, otherList)
+	for i := range lists {
+		lists[i].List = withLaterAddresses(lists[i].List, list)
+	}
 	for _, p := range m.addList(list) {
 		m.addAnchors(p, list, r.Places.EarliestSerial())
 	}
