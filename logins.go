@@ -41,6 +41,19 @@ func (v *Vault) Logins(address string) ([]Record, error) { return v.logins(addre
 // HTTPLogins is Logins for HTTP's own authentication, where Logins is for a form. A record's rules may allow only one of the two.
 func (v *Vault) HTTPLogins(address string) ([]Record, error) { return v.logins(address, true) }
 
+// SiblingLogins returns the logins that a form's address does not get, but that were saved for another host under its
+// registrable domain: for www.shop.example, say, at shop.example or login.shop.example. Such hosts can have different owners.
+// So show each with its SavedFor, fill it in only once the owner has chosen it, and save what is then typed as a new record.
+//
+// The port and the scheme count as in Logins. A record that narrows any of its addresses is left out.
+func (v *Vault) SiblingLogins(address string) ([]Record, error) {
+	page, err := v.pageAt(address, false)
+	if err != nil {
+		return nil, err
+	}
+	return v.indexedLogins(func(s *records.State) []records.Login { return s.SiblingLogins(page) })
+}
+
 // checkRules refuses a rule that cannot be understood, which would silently keep its login from every page.
 func checkRules(changes ...Change) error {
 	for _, c := range changes {
@@ -53,24 +66,36 @@ func checkRules(changes ...Change) error {
 	return nil
 }
 
-func (v *Vault) logins(address string, httpAuth bool) ([]Record, error) {
+func (v *Vault) pageAt(address string, httpAuth bool) (site.Page, error) {
 	page, err := site.ParsePage(address)
 	if err != nil {
-		return nil, errs.Also(err, ErrInvalid)
+		return page, errs.Also(err, ErrInvalid)
 	}
 	page.HTTPAuth, page.Now = httpAuth, v.driver.Now()
+	return page, nil
+}
+
+func (v *Vault) logins(address string, httpAuth bool) ([]Record, error) {
+	page, err := v.pageAt(address, httpAuth)
+	if err != nil {
+		return nil, err
+	}
 	var found []Record
 	narrow := func(bases []records.Base, batches []records.Batch) *records.State {
 		return records.LoadSite(bases, batches, page)
 	}
 	plain := false
-	if v.driver.Glance(narrow, func(s *records.State) { found = v.loginsIn(s, page); plain = v.arePlain(found) }) && plain {
+	if v.driver.Glance(narrow, func(s *records.State) { found = v.publicLogins(s.Logins(page)); plain = v.arePlain(found) }) && plain {
 		return found, nil
 	}
+	return v.indexedLogins(func(s *records.State) []records.Login { return s.Logins(page) })
+}
+
+func (v *Vault) indexedLogins(find func(*records.State) []records.Login) ([]Record, error) {
 	if err := v.driver.Survey(func(s *records.State) []driver.Stepper { return []driver.Stepper{driver.StepFunc(s.IndexSites)} }, nil); err != nil {
 		return nil, err
 	}
-	return driver.Query(v.driver, func(s *records.State) ([]Record, error) { return v.loginsIn(s, page), nil })
+	return driver.Query(v.driver, func(s *records.State) ([]Record, error) { return v.publicLogins(find(s)), nil })
 }
 
 // arePlain reports whether some logins are all there is to say. The vault's count of held values and rivals, and the
@@ -80,12 +105,12 @@ func (v *Vault) arePlain(logins []Record) bool {
 		!slices.ContainsFunc(logins, func(r Record) bool { return len(r.Sides)+len(r.Held)+len(r.Rivals) > 0 })
 }
 
-// loginsIn must be called under the lock.
-func (v *Vault) loginsIn(s *records.State, page site.Page) []Record {
+// publicLogins must be called under the lock.
+func (v *Vault) publicLogins(logins []records.Login) []Record {
 	shared := v.sharedDoubts()
-	return lists.Map(s.Logins(page), func(l records.Login) Record {
+	return lists.Map(logins, func(l records.Login) Record {
 		r := v.wholeRecord(l.Record, shared)
-		r.Mixed, r.Sides = l.Mixed, lists.Map(l.Sides, func(side records.Side) Side {
+		r.Mixed, r.SavedFor, r.Sides = l.Mixed, l.SavedFor, lists.Map(l.Sides, func(side records.Side) Side {
 			of := v.publicValue(side.Of)
 			return Side{side.Fields, of.Device, of.Time}
 		})

@@ -46,6 +46,8 @@ type Record struct {
 	// Mixed says that the conflict is between the logins of several sites. Fields and Sides have only what was saved for
 	// the address that was asked for. Save a new password as a new record, since an edit would replace the others' too.
 	Mixed bool `json:"mixed,omitempty"`
+	// SavedFor is the host whose login this is. Only SiblingLogins gives it.
+	SavedFor string `json:"saved_for,omitempty"`
 	// Held names the fields that have a held value, which may be newer than the one in Fields.
 	// It may belong to another record that was given this path.
 	Held []string `json:"held,omitempty"`

@@ -35,6 +35,11 @@ func (v *Vault) Labels(words string) (string, error) { return show(v, ops.Labels
 // Logins returns a JSON array of the records that may be filled in at an address, each as Get gives it.
 func (v *Vault) Logins(address string) (string, error) { return show(v, ops.Logins, address) }
 
+// SiblingLogins returns the logins of other hosts under an address's domain. Show each with its saved_for, and fill in none unasked.
+func (v *Vault) SiblingLogins(address string) (string, error) {
+	return show(v, ops.SiblingLogins, address)
+}
+
 // HTTPLogins is Logins for HTTP's own authentication, where Logins is for a form.
 func (v *Vault) HTTPLogins(address string) (string, error) { return show(v, ops.HTTPLogins, address) }
 

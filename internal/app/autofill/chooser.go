@@ -43,6 +43,8 @@ type Choice struct {
 	Saved bool `json:"saved"`
 	// Draft says that Generate made it, and nothing has been added since.
 	Draft bool `json:"draft"`
+	// Sibling says that it was saved for another host, which Doubt names. It cannot be updated from this one.
+	Sibling bool `json:"sibling"`
 }
 
 // Choices are those for one address.
@@ -85,9 +87,9 @@ func (c Chooser) List(f Form) (out Choices, err error) {
 		}
 		password := o.Fields["password"]
 		saved := password != "" && password == f.Password && o.Doubt == ""
-		out.List = append(out.List, Choice{o.UUID, o.Record.Path, o.Login(), o.Doubt, o.Side, password != "", o.Code(time.Now()) != "", saved, o.isDraft()})
+		out.List = append(out.List, Choice{o.UUID, o.Record.Path, o.Login(), o.Doubt, o.Side, password != "", o.Code(time.Now()) != "", saved, o.isDraft(), o.IsSibling()})
 	}
-	out.MayLack = err == nil && len(out.List) == 0 && MayLack(c.Ctx, c.Vault)
+	out.MayLack = err == nil && !slices.ContainsFunc(out.List, func(c Choice) bool { return !c.Sibling }) && MayLack(c.Ctx, c.Vault)
 	return out, err
 }
 

@@ -36,9 +36,12 @@ func (p Place) logins(ctx context.Context, vault ops.Caller) ([]keystead.Record,
 	return ops.Logins.Peek(ctx, vault, p.Address)
 }
 
-// Offers returns the ways to fill in a page.
+// Offers returns the ways to fill in a page. A form that has none of its own is offered its sibling hosts', each with a doubt.
 func (p Place) Offers(ctx context.Context, vault ops.Caller) ([]Offer, error) {
 	records, err := p.logins(ctx, vault)
+	if records = slices.DeleteFunc(records, isOnlyPasskey); err == nil && len(records) == 0 && !p.HTTPAuth {
+		records, err = ops.SiblingLogins.Peek(ctx, vault, p.Address)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -92,6 +95,10 @@ func RecordDoubt(r keystead.Record, used func(field string) bool) string {
 // OffersOf returns the ways to fill in a record: one, or one for each side of its conflicts that fills in something else.
 func OffersOf(r keystead.Record) []Offer {
 	var offers []Offer
+	doubt := RecordDoubt(r, isFilled)
+	if r.SavedFor != "" {
+		doubt = strings.TrimPrefix(doubt+", for "+r.SavedFor, ", ")
+	}
 	add := func(fields map[string]string, side string) {
 		fields = maps.Clone(fields)
 		maps.DeleteFunc(fields, func(name, _ string) bool { return !isFilled(name) })
@@ -100,7 +107,7 @@ func OffersOf(r keystead.Record) []Offer {
 		}
 		// The UUID names the version, so an update says which one its page was given, whatever has been looked up since.
 		uuid := digest(fmt.Sprintf("%s %q", r.Version, fields))
-		offers = append(offers, Offer{r, fields, side, hex.EncodeToString(uuid[:16]), RecordDoubt(r, isFilled)})
+		offers = append(offers, Offer{r, fields, side, hex.EncodeToString(uuid[:16]), doubt})
 	}
 	for _, s := range r.Sides {
 		add(s.Fields, s.Device+" "+s.Time.Local().Format("2 Jan 15:04"))
@@ -112,6 +119,9 @@ func OffersOf(r keystead.Record) []Offer {
 	}
 	return offers
 }
+
+// IsSibling reports whether it was saved for another host than the page's.
+func (o Offer) IsSibling() bool { return o.Record.SavedFor != "" }
 
 // Login returns the name to sign in with.
 func (o Offer) Login() string { return cmp.Or(o.Fields["username"], o.Fields["email"]) }

@@ -2,6 +2,7 @@ package browser
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"keystead.example/keystead/internal/app/autofill"
@@ -49,11 +50,11 @@ func (v vault) getLogins(c call) (fields, error) {
 		return nil, err
 	}
 	entries := entriesOf(offers, time.Now())
+	if (len(entries) == 0 || offers[0].IsSibling()) && autofill.MayLack(v.ctx, v.client) {
+		entries = slices.Insert(entries, 0, noticeOf(unsure))
+	}
 	if len(entries) == 0 {
-		if !autofill.MayLack(v.ctx, v.client) {
-			return nil, errNoLogins
-		}
-		entries = []entry{noticeOf(unsure)}
+		return nil, errNoLogins
 	}
 	for _, o := range offers {
 		c.session.given[o.UUID] = o.GivenTo(at)

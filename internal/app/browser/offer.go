@@ -58,7 +58,9 @@ func entriesOf(offers []autofill.Offer, now time.Time) []entry {
 			notice = "[!] Left out: a login too long, or not text"
 			continue
 		}
-		if o.Doubt != "" {
+		if o.IsSibling() {
+			notice = cmp.Or(notice, ofSiblings)
+		} else if o.Doubt != "" {
 			notice = cmp.Or(notice, unsure)
 		}
 		onRequest = onRequest || site.RulesOf(o.Record.Fields).Says(site.OnRequest)
@@ -73,7 +75,10 @@ func entriesOf(offers []autofill.Offer, now time.Time) []entry {
 	return slices.Insert(entries, 0, noticeOf(notice))
 }
 
-const unsure = "[!] Keystead is unsure: see `keystead status`"
+const (
+	unsure     = "[!] Keystead is unsure: see `keystead status`"
+	ofSiblings = "[!] Saved for other hosts: is this the same site?"
+)
 
 func noticeOf(notice string) entry {
 	return entry{UUID: noticeUUID, Name: notice, StringFields: []map[string]string{}, SkipAutoSubmit: "true"}

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/cli/console"
 	"keystead.example/keystead/internal/app/cli/describe"
 	"keystead.example/keystead/internal/app/cli/exit"
 	"keystead.example/keystead/internal/app/cli/system"
@@ -93,6 +94,15 @@ func (a *app) listLogins(address string, long bool) error {
 	logins, err := call(a, ops.Logins, address)
 	if err != nil {
 		return err
+	}
+	if len(logins) == 0 {
+		siblings, err := call(a, ops.SiblingLogins, address)
+		if err != nil {
+			return err
+		}
+		for _, r := range siblings {
+			console.Say("a browser would offer %q after a click, marked as saved for %s", r.Path, r.SavedFor)
+		}
 	}
 	for i := range logins {
 		logins[i].Fields, logins[i].Sides = nil, nil

@@ -21,6 +21,8 @@ type Login struct {
 	Sides []Side
 	// Mixed says that the record has the logins of several sites.
 	Mixed bool
+	// SavedFor is the host whose login this is, if that is only a sibling of the page's.
+	SavedFor string
 }
 
 // Side is a record's fields as the writer of one value in a conflict had them.

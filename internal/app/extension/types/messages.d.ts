@@ -30,6 +30,7 @@ type Choice = {
   has_code: boolean;
   saved: boolean;
   draft: boolean;
+  sibling: boolean;
 };
 type SiteForm = Partial<Typed> & { address: string; choice?: Choice; longest?: number };
 

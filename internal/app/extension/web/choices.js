@@ -44,7 +44,9 @@ export function fillCard({ wants, within, fill: give }, { list, may_lack, left_o
   return card(
     h("h2", {}, siteOf(address)),
     framed && note("warning", p("This form is inside a page of ", within ? siteOf(within) : "another site", ".")),
-    list?.some((choice) => choice.doubt) && note("warning", "A login with a mark may not be the right one. The vault says why."),
+    list?.some((choice) => choice.sibling)
+      ? note("warning", "These were saved for other hosts of this domain. Choose one only if this is the same site.")
+      : list?.some((choice) => choice.doubt) && note("warning", "A login with a mark may not be the right one. The vault says why."),
     options,
     !options.some(Boolean) && p(list ? "No login for this site has what this form asks for." : "The vault has no login for this site."),
     may_lack && note("warning", "Keystead is unsure: a login may be held, or not have come yet."),
@@ -64,7 +66,7 @@ export function saveCard({ address, login, password }, { list }, end) {
   }
   function draw() {
     // An update would give another account's record this one's name.
-    const same = (list ?? []).filter((choice) => !choice.draft && (!name.value || !choice.login || choice.login === name.value));
+    const same = (list ?? []).filter((choice) => !choice.draft && !choice.sibling && (!name.value || !choice.login || choice.login === name.value));
     const saved = same.find((choice) => choice.saved && (!name.value || choice.login));
     fill(
       options,
