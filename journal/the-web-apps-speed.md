@@ -76,4 +76,4 @@ A cold dial needs at least four round trips, which is 0.6 s: TCP, the WebSocket,
 ## Kills
 
 A driven WebKit keeps its storage in memory, so `webdriver.PlainWebKit` runs it with no driver, and its page fetches each script from the test. It then has no service worker.
-200 kills of all its processes lost none of 307 confirmed saves. Two runs of 100 in Firefox lost none of 868. No power was cut.
+200 kills of all its processes lost none of 307 confirmed saves, and five more runs of 40 none of 248. Two runs of 100 in Firefox lost none of 868. No power was cut.
