@@ -22,6 +22,11 @@ The offer has those from `--advertise`, and then up to three local IPv4 addresse
 An offer is an act in the history, and a device may sign only so many. So IPv6 addresses, which may change daily, are listed only if given, and an address that goes is dropped only when another comes.
 The daemon repeats its offer every ten seconds, which costs nothing if it stands. That one rule covers a renewal, a move and a restore, each of which ends or delays an offer.
 
+## The question in `init`
+
+A person who gave no `--servers` used to learn only afterwards that his devices would meet on the local network alone. `init` now asks him first, since a list that is set at creation needs no second passphrase, and a slip in its address is asked again before anything is made.
+One line takes all three answers: Enter, a list, or `serve`. A numbered menu would need a second question for the list. It does not ask for the outside address, which few know then, and names the command for that.
+
 ## Tested
 
 In namespaces, behind a router that forwards one port from outside only, with no list and no direct links: a device at home and one behind a symmetric NAT pair and sync, also after the server is killed, and after its daemon is.

@@ -1361,3 +1361,7 @@ These follow [new wording](fewer-words.md), and have had no second reader. No ex
 
 - The transcript `unreached` wants one error that names the servers' silence and the unheard device, where it wanted a warning and an error. `sync_claims` wants "too few mailboxes" without the two numbers when no server answers; `test/sync_unread_test.go` still holds the library's numbers.
 - `TestADeviceWithNoKnownPeerReadsAsManyMailboxes` wants "needs 2 of 3" of `Doctor`, where it wanted that of `Sync`. `Sync` must still fail, and name the mailbox.
+
+## A month's ration
+
+`TestOneAddressCannotUseUpAPublicServersMonth` was expected to fail on any server with no token. It now wants [the ration](bugs/one-address-uses-up-a-month-or-a-small-disk.md) on a server of a published list, and none on a household's, where it had stalled plain use. That is narrower. It has had no second reader.

@@ -91,6 +91,15 @@ A device also asked the keeper after a server had given it a difference. A busy 
 **Anchors that die cost `sync` its claim, and no data.** In run 3, 312 of 3,074 syncs said that they could not read two of three anchors; in run 4 none did. The edits all arrived. A dead anchor is replaced only after an hour, which is the rest of the lab's day, and a peer that is off still counts the old ones.
 A tenth of the anchors dying daily is far worse than they are chosen for, and I left the rule alone.
 
+A sync that fails for nothing would be a wrong answer, so the lab now judges each: it breaks a promise unless more of the mailboxes that it names are spoilt, at that time, than it can do without. One run of seven days, with 40 relays, 40 mailboxes and 120 vaults, on four quiet cores:
+
+| Syncs | Failed | For nothing | Pairs of anchors that caused them | Vaults hit, of the 60 that sync so | From a vault's first failure to its last |
+|---|---|---|---|---|---|
+| 1,480 | 82 | 0 | 4 | 19 | 28 to 122 s; ten more spells began in the last minute, and had not ended |
+
+In each, two of one era's three anchors were down. A peer that is off may have left an edit in just those two, so the reader cannot claim to have all. A spell ends once the keeper has replaced one and every peer has stated that edition.
+Replacing an anchor at once would shorten it by up to an hour, but would spend two anchors on one power cut, and not help while a peer is off. Syncs that succeeded took 1.1 s at the median, but 15 s at 99% and 30 at most. I did not trace those.
+
 ## A full list on one core
 
 `keystead-lab pool load` gives a keeper one thread, 2,000 real servers and the default pace. A million vaults each fetch the whole list hourly, on a new connection, and servers register again every ten minutes. One run of three minutes, on four quiet cores and loopback:

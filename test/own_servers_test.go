@@ -229,3 +229,42 @@ func TestALapsedOfferIsUsedOnlyUntilThereIsAnotherWord(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOfferOutlastsARecoveryInItsFolder(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		w := newWorld(t, 0, 0)
+		nas, laptop, phone, _ := w.household()
+		w.ok(nas.Close())
+		laptop.Connect()
+		phone.Connect()
+		w.recoverBesideOthers(nas)
+		nas.Connect()
+		time.Sleep(time.Minute)
+		w.set(laptop, "bank", "new")
+		time.Sleep(30 * time.Second)
+		w.listed(phone, "rescued")
+		w.expect(phone, "bank", "new")
+	})
+}
+
+func TestWhatOldKeysOfferAfterARenewalIsNoLastResort(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		w := newWorld(t, 0, 0)
+		nas, laptop, phone, own := w.household()
+		w.ok(nas.Close())
+		thief := w.copyOf(map[string][]byte{"vault.db": w.fileOf(nas, "vault.db")})
+		w.reopen(nas)
+		w.ok(nas.RenewAnyway("nas2", passphrase))
+		var err error
+		thief.Vault, err = keystead.Open(w.context(thief), thief.options)
+		w.ok(err)
+		thiefs := &serverlist.List{Mailboxes: []wire.Server{own.Mailboxes[0], w.serve(wire.Mailbox)}}
+		w.ok(thief.SetOwnServers(thiefs.Marshal()))
+		for _, d := range []*device{thief, laptop, phone} {
+			d.Connect()
+		}
+		w.eventually("the thief's offer", func() bool { return w.uses(phone, thiefs.Mailboxes[1]) })
+		nas.Connect()
+		w.eventually("its end", func() bool { return !w.uses(phone, thiefs.Mailboxes[1]) && w.uses(phone, own.Relays[0]) })
+	})
+}

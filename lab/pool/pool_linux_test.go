@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"keystead.example/keystead"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/lab/child"
@@ -55,6 +56,19 @@ func TestLoadAndMovesAreJudged(t *testing.T) {
 		r.judgeLoad(c.after, wire.Relay)
 		if r.judgeMoves([]*serverlist.List{c.before, c.after}, wire.Relay); (r.violations == 0) != c.passes {
 			t.Errorf("%s: %d violations", name, r.violations)
+		}
+	}
+}
+
+func TestAFailedSyncIsJudged(t *testing.T) {
+	began := time.Now()
+	err := fmt.Errorf("%w: this device needs 2 of 3 mailboxes, and could not read 127.1.1.1:1, 127.1.1.2:1", keystead.ErrUnreached)
+	for mended, passes := range map[time.Time]bool{{}: true, began.Add(time.Second): true, began.Add(-time.Second): false} {
+		r := &run{out: io.Discard}
+		r.mended.Store("127.1.1.1:1", time.Time{})
+		r.mended.Store("127.1.1.2:1", mended)
+		if r.judgeSync("vault", began, err); (r.violations == 0) != passes {
+			t.Errorf("mended at %v: %d violations", mended, r.violations)
 		}
 	}
 }

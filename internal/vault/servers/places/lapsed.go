@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/members/membership"
 	"keystead.example/keystead/internal/vault/peering/peers"
 )
@@ -27,13 +26,16 @@ func (pl *Places) lapsedOffers(m *membership.Member) (lapsed []lapsedOffer) {
 		if m = roster.Predecessor(m.Admission); m == nil {
 			break
 		}
-		// What the old keys sign afterwards is a thief's, and a copy that still uses them is another device.
+		// A copy that still uses the old keys is another device.
 		i := slices.IndexFunc(m.Removals, func(a *format.Revision) bool { return roster.Replaces(a, format.Cut{Device: m.ID}) })
 		if i < 0 {
 			break
 		}
-		seen := pl.local.Graph.Cover(m.ID, m.CutOf(i).Tips, history.Likely)
-		for _, act := range pl.latestOffers(func(a *format.Revision) bool { return a.Author == m.ID && seen.HasRef(a.Ref()) }) {
+		// The graph could tell more exactly, but the revisions that it needs may be yet to come by this very server.
+		beforeCut := func(a *format.Revision) bool {
+			return a.Author == m.ID && slices.ContainsFunc(m.CutOf(i).Tips, func(tip format.Ref) bool { return a.Seq < tip.Seq || a.Ref() == tip })
+		}
+		for _, act := range pl.latestOffers(beforeCut) {
 			if own, ok := ownOf(act); ok {
 				lapsed = append(lapsed, lapsedOffer{own, slices.Clone(later)})
 			}
