@@ -17,6 +17,8 @@ Each device remembers the date of each of its parts, and a head says when its fi
 
 ## Each change's gain
 
+The misses below [have been traced since](what-an-absent-device-costs.md).
+
 `keystead-lab link drawer --count 3` gives the phone's bytes in a wake that saves one password, as the worst of three. Each row is one run, on a busy machine.
 
 | Edits behind | 0 | 1,000 | 3,000 | 10,000 | 10,000, laptop off |

@@ -20,3 +20,29 @@ func TestADeviceInADrawerMustAskForASnapshot(t *testing.T) {
 	}
 	run("repeat 3 stop B ; start A ; wait 1m ; stop A ; start B ; wait 1m\nexpect B erased yes\nsettle")
 }
+
+// Its sponsor, which keeps that backlog, has no time for the mailboxes while it serves the newcomer.
+func TestANewcomerUploadsNoBacklogWhileItFetches(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t.Context(), 1, maxEvents, nil)
+	const script = `setup relays=1 mailboxes=3
+vault A C
+set A bank old
+wait 1m
+stop C
+edits A 300 2k
+attach A bank scan 600k
+wait 2m
+link A 50ms 2000
+pair A B
+inquire B
+wait 1m
+expect B records 301
+expect B missing 0`
+	if failure := w.run(script).Failure; failure != nil {
+		t.Fatal(failure)
+	}
+	if spent := w.counts()["B's kB"]; spent > 2000 {
+		t.Errorf("joining took %.0f kB", spent)
+	}
+}

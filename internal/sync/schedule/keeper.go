@@ -26,6 +26,22 @@ func (dp *depositor) seeksKeeper(l *link.Link, write exchange.Write) bool {
 	return read || dp.awaitsShow(b)
 }
 
+// awaitsKeeper reports whether others' revisions are left to a keeper that holds them all, and is speaking to this device.
+// Its uploads wait while it serves, as it does a newcomer, who would otherwise send the whole backlog again.
+func (dp *depositor) awaitsKeeper(b *link.Box) bool {
+	s := dp.s
+	if s.links.Leaving || s.peers.Any(s.peers.LacksOwn) {
+		return false
+	}
+	for _, p := range s.peers.All {
+		if s.clock.Within(p.SpokeAt, tuning.LiveFor) && b.IsAdding(p.Known) && !s.replica.Offers.HasRevisionsFor(p.Known) {
+			s.clock.Sooner(&b.ReviewAt, tuning.LiveFor)
+			return true
+		}
+	}
+	return false
+}
+
 // Keepers returns, for each open mailbox that has one, the peer to whose deposit this device leaves a backlog.
 func (s *Scheduler) Keepers() (ids []format.DeviceID) {
 	for _, l := range s.links.All {
