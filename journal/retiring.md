@@ -41,6 +41,8 @@ Erased history is each device's own. To refuse whenever the leaver can undo any 
 So the request lists the purges, and an heir signs only if it can undo each. The leaver refuses at once where no heir could: for a purge from before every other device, or one that it erased while locked and cannot name.
 The price is that an heir which erased while locked does not sign either, although it probably has the values. Its notes do not tell that from having missed them.
 
+A note of a purge was not enough: [the heir may never have fetched its attachments](bugs/retiring-erases-a-purged-attachment.md), and [what it has may have rotted](bugs/an-heir-signs-for-what-has-rotted.md).
+
 The simulator has 11 scenarios of retiring, and checks each erasure against the other disks. With one guard taken out at a time, they caught a retiring heir, a leaver that skips its own check, and a removal that confirms itself.
 The heir's check of its holdings went uncaught by itself, since a device that lacks something also has a doubt; without both, three scenarios failed. Nor did any need the check that the heir is paired, since a leaver does not listen to one that is not.
 
@@ -61,3 +63,4 @@ A device recovered from a backup may have to be told again. A move to a new pape
 A name was part of the identity, so only `renew --name` changed it. A rename is now an act, judged by cuts like a pairing.
 A thief who swaps two names can have the owner remove his own NAS, so each rename has a notice, and no name of that device is taken until all are answered.
 We first meant the notices to be that state. But their list is bounded, and a thief can flood it, so the answers are in the ledger of confirmed removals.
+We also took a newcomer's welcome for an answer, [which it is not](bugs/a-new-device-trusts-swapped-names.md).

@@ -164,6 +164,21 @@ func TestTheBackupFolder(t *testing.T) {
 		}
 		s.has(fuller, true)
 	})
+	story("is shared with a copy that has become a device of its own", func(s shelf) {
+		s.save("bank", "mail")
+		theirs, copied := s.files(), s
+		copied.d = s.copyFolder(s.d)
+		copied.d.options.Now = s.d.options.Now
+		s.openLocked(copied.d)
+		s.ok(errors.Join(copied.d.Unlock(passphrase), copied.d.Renew("copy", passphrase, true)))
+		copied.save("shop", "work", "school")
+		copied.pass(33)
+		for _, file := range theirs {
+			s.has(file, true)
+		}
+		s.save("only here")
+		copied.rotate()
+	})
 	story("a short backup deletes nothing", func(s shelf) {
 		other := s.pair(s.d, s.blank(), "d1")
 		s.save("a", "b")

@@ -1,6 +1,7 @@
 package keystead_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"os"
@@ -216,5 +217,37 @@ func testASwapOfNamesAimsNoRemoval(t *testing.T) {
 	}
 	if got := w.listed(w.pair(owner, w.blank(), "new"), "d2"); got.NamesInDoubt != nil || got.State != keystead.Paired {
 		t.Fatalf("the newcomer lists %+v", got)
+	}
+}
+
+func TestANewDeviceTakesOnlyTheRenamesThatWereConfirmed(t *testing.T) {
+	for name, begin := range map[string]func(w *world, owner *device) *device{
+		"paired": func(w *world, owner *device) *device { return w.pair(owner, w.blank(), "new") },
+		"recovered": func(w *world, owner *device) *device {
+			d, recovery := w.blank(), keystead.Recovery{PaperKey: w.paper, Name: "new", Passphrase: passphrase, KeepOthers: true}
+			var err error
+			d.Vault, err = keystead.Recover(w.context(d), d.options, vouched(recovery), bytes.NewReader(w.backupOf(owner)))
+			w.ok(err)
+			return d
+		},
+	} {
+		subtest(t, name, func(t *testing.T) {
+			w := newWorld(t, 1, 1)
+			all := w.fleet(3)
+			thief := all[2]
+			w.ok(errors.Join(thief.RenameDevice("d2", "spare"), thief.RenameDevice("d1", "d2"), thief.RenameDevice("spare", "d1")))
+			w.converge(all...)
+			d := begin(w, all[0])
+			if plan, err := d.PlanRemoval("d2", false); err == nil || !strings.Contains(err.Error(), "use the ID") {
+				t.Fatalf("the name leads to %+v: %v", plan, err)
+			}
+			for _, f := range d.Findings() {
+				if strings.Contains(f.What, "renamed") {
+					w.ok(d.Acknowledge(f.ID))
+				}
+			}
+			_, err := d.PlanRemoval("d2", false)
+			w.ok(err)
+		})
 	}
 }

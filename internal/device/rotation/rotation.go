@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -21,6 +22,7 @@ import (
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/compaction/attic"
 	"keystead.example/keystead/internal/vault/recovery/backup"
+	"keystead.example/keystead/internal/vault/replica"
 	"keystead.example/keystead/internal/vault/reports/status"
 )
 
@@ -78,7 +80,7 @@ func (k *Keeper) Pass(ctx context.Context) error {
 		r := c.Replica
 		r.Tick()
 		p = pass{
-			Rotation: r.Auditor.Rotation(), self: r.ID(), signers: r.Roster().Folder(r.Self()), home: r.Places.HomeSecret(),
+			Rotation: r.Auditor.Rotation(), self: r.ID(), signers: ownSigners(r), home: r.Places.HomeSecret(),
 			own: r.Label(), age: r.Timeline.Age(), lacks: len(status.OfBackup(c.Lacks())) > 0,
 		}
 		return nil
@@ -97,6 +99,13 @@ func (k *Keeper) Pass(ctx context.Context) error {
 		c.Replica.NoteBackups(p.Rotation)
 		return nil
 	}))
+}
+
+// ownSigners leaves out an earlier identity that is still paired. That is the original of which this device began as a copy, and its files are its own.
+func ownSigners(r *replica.Replica) map[format.DeviceID]bool {
+	signers := r.Roster().Folder(r.Self())
+	maps.DeleteFunc(signers, func(id format.DeviceID, _ bool) bool { return id != r.ID() && r.Roster().Get(id).Paired() })
+	return signers
 }
 
 func (k *Keeper) run(ctx context.Context, p *pass) error {

@@ -13,10 +13,16 @@ type Leaving struct {
 	Tips []Ref
 	// Purges are the edits that it could still undo with the paper key.
 	Purges []Digest
+	// Chunks are those of the attachments that it keeps only for that.
+	Chunks []Digest
 }
 
-// MaxRetired bounds the requests that an admission names, since that has a size limit.
-const MaxRetired = 64
+const (
+	// MaxPurgedChunks bounds those that a request names, since its signer has an allowance.
+	MaxPurgedChunks = 4096
+	// MaxConfirmed bounds the acts that an admission names as confirmed, since that has a size limit.
+	MaxConfirmed = 64
+)
 
 func validRetire(op *Op) bool { return op.Stays == (op.Leaving == nil) }
 

@@ -25,6 +25,9 @@ type Config struct {
 	Room func() int64
 	// AtticRoom is the same for a new file in the attic.
 	AtticRoom func() int64
+	// Audit reads the store's file again for damage, and ReadAttic returns a file of the attic. Either may be nil.
+	Audit     func() error
+	ReadAttic func(name string) ([]byte, error)
 	// Wall is the time of day, which may be wrong or jump. Mono never goes back.
 	Wall func() time.Time
 	Mono func() time.Duration
@@ -66,7 +69,8 @@ type Core struct {
 // start returns a core whose replica has been filled.
 func start(cfg Config, fill func(*replica.Replica) error) (*Core, error) {
 	inner := replica.Config{
-		Disk: cfg.Disk, Room: cfg.Room, AtticRoom: cfg.AtticRoom, Seal: cfg.Seal, AsideFrom: cfg.AsideFrom,
+		Disk: cfg.Disk, Room: cfg.Room, AtticRoom: cfg.AtticRoom, Audit: cfg.Audit, ReadAttic: cfg.ReadAttic,
+		Seal: cfg.Seal, AsideFrom: cfg.AsideFrom,
 		CheckpointEvery: cfg.CheckpointEvery, SpineSpan: cfg.SpineSpan, EarlierErasing: cfg.EarlierErasing, MaxListed: cfg.MaxListed,
 	}
 	if cfg.AlwaysOn {

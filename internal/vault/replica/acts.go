@@ -45,9 +45,6 @@ func (r *Replica) enact(acts ...*format.Revision) {
 		if trust.IsRenewal(rev) {
 			r.rollback.NoteRenewal(rev)
 		}
-		if rev.Kind == format.Rename && r.state.Joining != nil {
-			r.eraser.ConfirmRenames(rev.Hash) // The owner has known the device here by no other name.
-		}
 		if rev.Kind == format.Keep {
 			r.current.ForgetHeld() // It may have made them apply, and then no settle will say so.
 		}

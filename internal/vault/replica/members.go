@@ -70,7 +70,7 @@ func (r *Replica) signAdmission(w writer, op *format.Op) error {
 		return err
 	}
 	r.rollback.KeepDoubt()
-	op.Retired = r.eraser.Retired()
+	op.Confirmed = r.eraser.ToPassOn()
 	op.After = trust.HashesOf(r.trust.RollsInForce())
 	_, err := r.write(w, format.Header{Kind: format.Admit, Op: op}, nil)
 	return err

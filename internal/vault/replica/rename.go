@@ -8,6 +8,7 @@ import (
 	"keystead.example/keystead/internal/vault/members/membership"
 	"keystead.example/keystead/internal/vault/members/trust"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 // Rename gives a paired device, which may be this one, a name that no other has.
@@ -50,4 +51,17 @@ func (r *Replica) signRename(m *membership.Member, name string) error {
 	}
 	_, err := r.sign(format.Header{Kind: format.Rename, Op: op})
 	return err
+}
+
+// askOfRenames raises the notices that are missing: a rename that came in a welcome or a backup has had none.
+func (r *Replica) askOfRenames() {
+	if r.askedAs == r.local.ID || r.state.Joining != nil {
+		return
+	}
+	r.askedAs = r.local.ID
+	for _, a := range r.trust.Roster().Of(format.Rename) {
+		if !r.eraser.IsConfirmed(a) && !r.findings.Any(func(f *findings.Finding) bool { return f.Detail == findings.OfRename(a.Hash) }) {
+			r.alarms.AnnounceAct(a)
+		}
+	}
 }

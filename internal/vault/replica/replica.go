@@ -88,6 +88,9 @@ type Config struct {
 	Room func() int64
 	// AtticRoom is the same for a new file in the attic.
 	AtticRoom func() int64
+	// Audit reads the store's file again for damage, and ReadAttic returns a file of the attic. Either may be nil.
+	Audit     func() error
+	ReadAttic func(name string) ([]byte, error)
 	// Wall is the time of day in Unix milliseconds, which may be wrong or jump.
 	Wall     func() int64
 	Rand     io.Reader
@@ -132,6 +135,8 @@ type Replica struct {
 
 	followed     format.DeviceID // the keys for which followKeys has run
 	backupFolder string
+	askedAs      format.DeviceID // the keys for which askOfRenames has run
+	damage       damage
 
 	unlocked
 

@@ -47,10 +47,17 @@ func (r *Replica) AskToRetire() error {
 	if err := r.shareKeys(false); err != nil {
 		return err
 	}
-	if last := r.trust.Roster().Request(r.trust.Self()); last != nil && r.local.Graph.Holds(last.Ref()) && slices.Equal(last.Op.Leaving.Purges, purges) {
+	leaving := &format.Leaving{Tips: r.local.Graph.Frontier(), Purges: purges}
+	if purges != nil {
+		if leaving.Chunks, err = r.purgedChunks(); err != nil {
+			return err
+		}
+	}
+	if last := r.trust.Roster().Request(r.trust.Self()); last != nil && r.local.Graph.Holds(last.Ref()) &&
+		slices.Equal(last.Op.Leaving.Purges, purges) && slices.Equal(last.Op.Leaving.Chunks, leaving.Chunks) {
 		return nil
 	}
-	_, err = r.sign(format.Header{Kind: format.Retire, Op: &format.Op{Leaving: &format.Leaving{Tips: r.local.Graph.Frontier(), Purges: purges}}})
+	_, err = r.sign(format.Header{Kind: format.Retire, Op: &format.Op{Leaving: leaving}})
 	return err
 }
 
@@ -143,6 +150,16 @@ func (r *Replica) AnswerRetirements() (removed []format.DeviceID) {
 // CannotTakeOver says why this device does not sign the removal for which a paired one has asked. The signature lets
 // that erase its folder, so it vouches for all that the request names.
 func (r *Replica) CannotTakeOver(m *membership.Member) error {
+	if err := r.checkHeir(m); err != nil {
+		return err
+	}
+	if err := r.readBack(r.trust.Roster().Request(m)); err != nil {
+		return err
+	}
+	return r.checkHeir(m) // What has rotted is now missing.
+}
+
+func (r *Replica) checkHeir(m *membership.Member) error {
 	request := r.trust.Roster().Request(m)
 	if err := r.writable(); err != nil {
 		return err
@@ -163,7 +180,7 @@ func (r *Replica) CannotTakeOver(m *membership.Member) error {
 	case r.trust.Roster().HostedBy(m) != nil:
 		return errors.New("a paired browser gets its code from that device")
 	}
-	return r.canUndo(request.Op.Leaving.Purges)
+	return r.canUndo(request.Op.Leaving)
 }
 
 func (r *Replica) hasKeysOf(m *membership.Member) bool {
@@ -176,24 +193,6 @@ func (r *Replica) hasKeysOf(m *membership.Member) bool {
 		}
 	}
 	return true
-}
-
-func (r *Replica) canUndo(purges []format.Digest) error {
-	if len(purges) == 0 {
-		return nil
-	}
-	notes, err := r.eraser.Purges()
-	if err != nil {
-		return err
-	}
-	own := map[format.Digest]bool{}
-	for _, n := range notes {
-		own[n.Rev.Short()] = !n.Unsure
-	}
-	if slices.ContainsFunc(purges, func(d format.Digest) bool { return !own[d] }) {
-		return errors.New("that device can undo purges that this one may not: run `keystead purge --now` and `keystead devices retire` there")
-	}
-	return nil
 }
 
 // Heir returns the device whose signature proves that nothing would be lost with this one's folder, or says why there is none.

@@ -41,6 +41,7 @@ func (r *Replica) Upkeep(fetching bool) (waiting bool) {
 	}
 	r.alarms.NoteVersions()
 	r.followKeys()
+	r.askOfRenames()
 	r.findings.Resolve(findings.Equivocation, r.trust.Roster().Paper.ID) // Earlier releases raised it.
 	// A restored device would sign under a number that it has used before.
 	if !r.local.IsRestored() {

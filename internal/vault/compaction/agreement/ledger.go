@@ -153,16 +153,11 @@ func describe(roster *membership.Roster, a *format.Revision, out []*membership.M
 // Welcomed returns the removals with which a ledger starts in a store that has none: those that came in its welcome.
 // That an earlier release has erased past a removal vouches for nothing, since it did so for a thief's too.
 func Welcomed(f Facts) (removals []format.Hash) {
+	first, _ := f.folder()
 	for _, a := range f.Roster.Of(format.Remove) {
-		if f.CameInWelcome(a) {
+		if f.Arrival(a) < f.Arrival(first) {
 			removals = append(removals, a.Hash)
 		}
 	}
 	return removals
-}
-
-// CameInWelcome reports whether an act was stored before the admission with which this folder began.
-func (f Facts) CameInWelcome(a *format.Revision) bool {
-	first, _ := f.folder()
-	return f.Arrival(a) < f.Arrival(first)
 }

@@ -14,8 +14,7 @@ import (
 // NamesInDoubt returns every name that a device has had, if the owner has yet to confirm here one of its renames.
 func (er *Eraser) NamesInDoubt(m *membership.Member) (all []string) {
 	renames := er.trust.Roster().Renames(m)
-	facts := er.trust.MembershipFacts()
-	if !slices.ContainsFunc(renames, func(a *format.Revision) bool { return !er.ledger().Has(a.Hash) && !facts.CameInWelcome(a) }) {
+	if !slices.ContainsFunc(renames, func(a *format.Revision) bool { return !er.IsConfirmed(a) }) {
 		return nil
 	}
 	all = []string{m.Identity.Name}

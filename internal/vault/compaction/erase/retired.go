@@ -17,27 +17,24 @@ var errNotRetired = errors.New("that device was not removed at its own request")
 
 // IsRetired reports whether a device was removed at its own request, and the owner has said that this was his. m may be nil.
 func (er *Eraser) IsRetired(m *membership.Member) bool {
-	if m == nil {
-		return false
-	}
-	var inherited []format.Digest
-	if admission := er.trust.Self().Admission; admission != nil {
-		inherited = admission.Op.Retired
-	}
-	return slices.ContainsFunc(er.trust.Roster().Retirement(m), func(request *format.Revision) bool {
-		return er.ledger().Has(request.Hash) || slices.Contains(inherited, request.Hash.Short())
-	})
+	return m != nil && slices.ContainsFunc(er.trust.Roster().Retirement(m), er.IsConfirmed)
 }
 
-// Retired names the requests of the devices that retired last, for a newcomer's admission.
-func (er *Eraser) Retired() (names []format.Digest) {
-	var requests []*format.Revision
+// IsConfirmed reports whether the owner has said that a request or a rename was his, here or on the signer of this device's admission.
+func (er *Eraser) IsConfirmed(act *format.Revision) bool {
+	admission := er.trust.Self().Admission
+	return er.ledger().Has(act.Hash) || admission != nil && slices.Contains(admission.Op.Confirmed, act.Hash.Short())
+}
+
+// ToPassOn names the latest of those, for a newcomer's admission.
+func (er *Eraser) ToPassOn() (names []format.Digest) {
+	acts := slices.DeleteFunc(er.trust.Roster().Of(format.Rename), func(a *format.Revision) bool { return !er.IsConfirmed(a) })
 	for _, m := range er.trust.Roster().Members {
 		if er.IsRetired(m) {
-			requests = append(requests, er.trust.Roster().Retirement(m)...)
+			acts = append(acts, er.trust.Roster().Retirement(m)...)
 		}
 	}
-	for _, a := range er.trust.LatestFirst(requests)[:min(len(requests), format.MaxRetired)] {
+	for _, a := range er.trust.LatestFirst(acts)[:min(len(acts), format.MaxConfirmed)] {
 		names = append(names, a.Hash.Short())
 	}
 	return names
