@@ -73,7 +73,12 @@ func (c *Courier) overloaded(l *line) bool { return l.shedAt != 0 && c.now-l.she
 // several asks, so a crowd that replaced its leases at every beat would keep it overloaded for ever.
 // It would gain nothing: a server that lacks the lease says so. But only a request moves a line to another gateway.
 func (c *Courier) keepsAsking(l *line) bool {
-	return (l.Path.Role == wire.Mailbox && !l.indirect || c.overloaded(l)) && c.now-l.heardAt < datagram.LeaseLife
+	return (l.Path.Role == wire.Mailbox && !c.blamesCarrier(l) || c.overloaded(l)) && c.now-l.heardAt < datagram.LeaseLife
+}
+
+// blamesCarrier reports whether a silent line goes through a gateway that has brought no other answer since.
+func (c *Courier) blamesCarrier(l *line) bool {
+	return l.indirect && !slices.ContainsFunc(c.lines, func(o *line) bool { return o.indirect && o.via == l.via && o.heardAt >= l.since })
 }
 
 // othersAnswer reports whether a datagram has come since a line fell silent, by the same kind of way.

@@ -23,3 +23,19 @@ func TestASpareRelayThatIsDeadCostsOneDial(t *testing.T) {
 	r.pass(5 * time.Second)
 	r.expect(r.dials-dials == 1 && tries > 0 && tries <= 4, "%d dials and %d datagrams", r.dials-dials, tries)
 }
+
+// A mailbox that is overloaded can pass for dead, and the tries of all who take it so would keep it overloaded.
+func TestADeadMailboxIsTriedSeldomWhileAnotherWorks(t *testing.T) {
+	r := newRig(t, 2, 0)
+	r.start(0)
+	r.current(trip)
+	s := r.servers[0]
+	s.misses, r.noTCP = 1000, true
+	r.pass(askEvery + 5*time.Second)
+	before := s.misses
+	r.pass(time.Minute)
+	r.expect(s.downs > 0 && before-s.misses <= 5, "it was down %d times, and tried %d times in a minute", s.downs, before-s.misses)
+	s.misses = 0
+	s.counter++
+	r.current(promise)
+}

@@ -254,7 +254,7 @@ func (c *Courier) slowestPace(l *line) (pace time.Duration) {
 		if other.Use == Gateway {
 			continue
 		}
-		if other.up && other.Path.Role == l.Path.Role && l.timeouts > spareAfter {
+		if other.up && other.Path.Role == l.Path.Role && (l.dead || l.timeouts > spareAfter) {
 			return longestBackoff
 		}
 		if !other.up || other == l {
