@@ -392,3 +392,26 @@ func TestSyncAcrossASecondRemovalWaitsForTheMailboxAtHome(t *testing.T) {
 		})
 	}
 }
+
+func TestASyncThatAPeerHasAnsweredWaitsOnceForASleeper(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		const trip = 100 * time.Millisecond
+		c := newCommunity(t, 3, 4)
+		all := c.devices(3)
+		c.takeTurns(all...)
+		site := c.network().NewSite(trip / 2)
+		all[0].options.Network.Dial, all[0].options.Network.DialUDP = site.Dial, site.Dial
+		c.reopen(all[0])
+		all[1].Connect()
+		var took time.Duration
+		for range 2 { // The first gets any ticket that it lacks.
+			time.Sleep(3 * time.Minute)
+			began := time.Now()
+			c.sync(all[0])
+			took = time.Since(began)
+		}
+		if took > 7*trip {
+			t.Errorf("it took %v", took)
+		}
+	})
+}
