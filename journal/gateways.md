@@ -77,6 +77,8 @@ With real servers on a virtual clock, one liar of the two held relays cost nothi
 
 ## What it does not do
 
+The figures above are from before a device [held all four gateways](bad-days.md).
+
 - A client that uses every gateway [can spend](bugs/one-client-spends-what-all-gateways-may-add.md) their joint allowance of a mailbox's store for a day. Browsers then cannot deposit bulk there. Others are not affected.
 - A gateway knows nothing of an edition that came and went while it was down, and a mailbox knows a gateway only by the addresses that the list gives it.
 - A network that loses only full datagrams still keeps its connections.

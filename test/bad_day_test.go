@@ -296,6 +296,7 @@ func TestDeadServersAreNotWaitedFor(t *testing.T) {
 		{"a wake without three gateways", "xxx../", byGateway, wakeAfter, time.Second},
 		{"a wake without six mailboxes", "/xxxxxx", byDatagram, wakeDaysLater(false), 1500 * time.Millisecond},
 		{"a wake without six mailboxes or UDP", "/xxxxxx", byConnection, wakeDaysLater(false), 1500 * time.Millisecond},
+		{"a wake without any of the eleven", "xxxxx/xxxxxx", byConnection, wakeDaysLater(false), 10 * time.Second},
 		{"a wake whose list has lost them all", "xxxxx/xxxxxx", byDatagram, wakeDaysLater(true), time.Second},
 	} {
 		subtest(t, c.name, func(t *testing.T) {

@@ -19,6 +19,8 @@ That is worse than a `sync` that fails and says so.
 **Considered, not built.** Carrying the time waited from one process to the next has the same fault. Four runs of `doctor` would add up to 20 s, and none would have given that mailbox its 8 s.
 Within a short run, a hung mailbox and a slow one with word of a removal look alike, so this is the price of waiting for slow ones.
 
+**Considered too.** Going ahead after 10 s once enough mailboxes have answered for a `sync` to count. A removal that had reached only the slow one would then be missed, if that took 10 to 20 s. That would trade a secret for time.
+
 **Fix of the rest.** After a step that was held up, the round waits for the answer.
 
 **Failed fixes.** Shortening the wait only for a vault that is not connected missed the command, which connects first.

@@ -10,4 +10,6 @@ State: open
 
 **Tried.** [Shedding dials](../shedding-dials.md) cut the first from 14, 24 and 20 violations. It did next to nothing for the second, which had 16,003.
 
+Devices now [add less to an overload](../bad-days.md#what-a-crowds-devices-add-to-its-overload). Neither workload was run again with that.
+
 **Test.** None in CI. Each needs a whole machine for minutes, so the two workloads are the check.

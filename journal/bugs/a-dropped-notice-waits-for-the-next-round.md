@@ -18,4 +18,7 @@ It takes a lie: by a reading, Keystead's own mailbox hangs up if it cannot queue
 
 By an estimate, reading three mailboxes every 26 s would pass the idle budget.
 
+**Considered.** A count of notices in the answer to a Ping, as a lease has. But an idle connection is tested by the kernel, for half a Ping's bytes, and a mailbox that hides a notice can hide it from the count too.
+So that would cure only a liar that turns honest without a restart. Nothing was built. The same holds for the lease's own count.
+
 **Test.** `known/dropped-notice`, expected to fail. It had used a frozen mailbox, which never stored the deposit, so that no fix could have passed it.

@@ -9,7 +9,7 @@ State: open
 **Fixed in part.** Each call that a lease lost was taken for a reason to read the mailbox. Only a gap in the box's own count now is (`lost-call-costs-no-read`, which failed 20 seeds of 20). In the first script, what is left is a read at each change between lease and connection, on twelve boxes.
 
 The others were mostly [strangers' chatter](strangers-chatter-on-a-lossy-link.md). The first now fails 1 seed of 150, with 63 messages, and the third none of 60. Both are scenarios.
-The second still fails 29 of 40.
+The second still fails 24 of 40.
 
 **Cause of the rest,** in two traced seeds. Nothing loops; three bounded costs add up.
 

@@ -29,7 +29,7 @@ func (dl *dialler) visitOuter(calm bool) bool {
 	// After an outage everybody returns at once, and peers may take long to show.
 	crowded := s.links.Crowded() || s.clock.Within(s.round.reopenedAt, tuning.CallSilent)
 	f := reach.Facts{Calm: calm, Crowded: crowded, NoOuter: !s.atlas.HasOuter(), Working: s.atlas.Working(func(route int) bool { return dl.health(dl.routed[route]).Failing })}
-	if online && !crowded && s.clock.Passed(dl.muteAt()) {
+	if !crowded && s.clock.Passed(dl.muteAt()) {
 		f.Working = 0
 	}
 	pressing := dl.outer.Need() != reach.None || (s.round.hurry || f.Working < reach.Enough) && !f.NoOuter

@@ -159,7 +159,9 @@ func (rd *round) waitsUntil() (until time.Duration) {
 		}
 	}
 	// A peer that has answered is on standby too, and would have met one that is nowhere else.
-	awaited := func(p *peer.Peer) bool { return !s.answered(p) && (!s.peers.Any(s.answered) || s.MayAnswer(p.Known.ID)) }
+	awaited := func(p *peer.Peer) bool {
+		return !s.answered(p) && (!s.peers.Any(s.answered) || s.MayAnswer(p.Known.ID))
+	}
 	if s.peers.Any(awaited) {
 		until = max(until, rd.unlessDeserted(clock.After(s.dials.standbyCalledAt, s.links.Patience())))
 	}
