@@ -25,10 +25,10 @@ Its 64 pieces also made the keeper's head 2.6 kB longer, in each of some 15 writ
 |---|---|---|---|
 | Days 31 to 58, mean | 1,548 | 1,087 | 668 |
 | Their median day, which has no weekly upload | 802 | 571 | 525 |
-| Days 31 to 180, mean; the first and last were not measured again | 2,672 | 1,908 | 984 |
-| Their median day | | 596 | |
+| Days 31 to 180, mean; the first was not measured again | 2,672 | 1,908 | 877 |
+| Their median day | | 596 | 531 |
 
-The target of no more than with none lost is **missed**, by 9% on the median day. What is left there is the keeper's taking over of the others' edits, and their asking for its pages' sizes. The weekly upload is mostly replaced attachments, which are history, and are not dropped.
+The target of no more than with none lost is **missed**, by 9 to 12% on the median day. What is left there is the keeper's taking over of the others' edits, and their asking for its pages' sizes. The weekly upload is mostly replaced attachments, which are history, and are not dropped.
 
 ## A newcomer uploaded the backlog
 
