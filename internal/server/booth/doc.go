@@ -12,5 +12,5 @@
 //     IPv6 /64.
 //
 // Package server answers overload with Busy, and by dropping calls (visitor.go, triage.go), and package udpport keeps a flood from one address
-// to one of its queues.
+// to one of its queues for each kind.
 package booth
