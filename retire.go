@@ -34,7 +34,7 @@ const (
 // stands, and saves are refused until CancelRetiring. It is safe to interrupt at any point, and to call again. If a crash
 // comes while the folder is being erased, the next Open finishes that, and fails with ErrNoVault.
 //
-// It refuses with ErrLocalOnly, with ErrDoubt, or with ErrSolePurges. It does not overwrite the disk.
+// It refuses with ErrLocalOnly, ErrDoubt or ErrSolePurges, and with ErrUnreached if it has read too few mailboxes. It does not overwrite the disk.
 func (v *Vault) Retire(ctx context.Context) (DeviceName, error) {
 	heir, err := rounds.Retire(ctx, v.driver)
 	if errors.Is(err, replica.ErrRetireInDoubt) {

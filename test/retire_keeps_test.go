@@ -2,14 +2,19 @@ package keystead_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/host/store"
+	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/vault/kv"
 )
 
@@ -94,4 +99,55 @@ func TestAnHeirSignsOnlyForWhatItCanRead(t *testing.T) {
 		w.unpurge(all[1], "scan")
 		w.hasAttachment(all[1], "scan", file)
 	})
+}
+
+// The leaver's disk is put back whole, so only its slot has an edit, and only its keys would ever read that.
+func TestALeaverFirstReadsWhatItHadLeft(t *testing.T) { virtual(t, testALeaverFirstReadsWhatItHadLeft) }
+
+func testALeaverFirstReadsWhatItHadLeft(t *testing.T) {
+	w := newWorld(t, 1, 1)
+	all := w.fleet(2)
+	leaver, heir := all[0], all[1]
+	w.set(leaver, "bank", "old")
+	w.converge(all...)
+	w.ok(errors.Join(leaver.Close(), heir.Close()))
+	dirs := []string{leaver.options.Dir, leaver.options.StateDir}
+	for _, dir := range dirs {
+		w.ok(os.CopyFS(dir+".old", os.DirFS(dir)))
+	}
+	w.reopen(leaver)
+	w.set(leaver, "bank", "left")
+	w.refuses(w.takeTurns(leaver), keystead.ErrLocalOnly)
+	w.ok(leaver.Close())
+	for _, dir := range dirs {
+		w.ok(errors.Join(os.RemoveAll(dir), os.Rename(dir+".old", dir)))
+	}
+
+	list, err := serverlist.Parse(w.list)
+	w.ok(err)
+	var down atomic.Bool
+	down.Store(true)
+	for _, d := range all {
+		dial := d.options.Network.Dial
+		d.options.Network.TCPOnly = true
+		d.dialBy(func(ctx context.Context, network, addr string) (net.Conn, error) {
+			if down.Load() && addr == list.Mailboxes[0].Addr {
+				return nil, syscall.ECONNREFUSED
+			}
+			return dial(ctx, network, addr)
+		})
+		w.reopen(d)
+	}
+	heir.Connect()
+	w.refuses(w.retire(leaver), keystead.ErrUnreached)
+
+	leaver.options.Network.NoServers = true
+	w.reopen(leaver)
+	w.refuses(w.retire(leaver), keystead.ErrUnreached)
+
+	down.Store(false)
+	leaver.options.Network.NoServers = false
+	w.reopen(leaver)
+	leaver.Connect()
+	w.eventuallyShows(heir, "bank", "left")
 }

@@ -1,26 +1,46 @@
 package driver
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 
 	"keystead.example/keystead/internal/device/errs"
 	"keystead.example/keystead/internal/host/storage"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/members/membership"
 	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/servers/places"
 )
 
 // errKeepsOthers refuses to retire a folder with stores or files that have been set aside, of which no other device has a copy.
 var errKeepsOthers = errs.Also(errors.New("this folder keeps an earlier or damaged vault, which may have values that no other device has"), replica.ErrSolePurges)
 
-// AskToRetire signs this device's request to be removed.
+// ErrSlotsUnread puts off a request. A disk that is put back whole has no doubt, and its slots may have the only copy of an
+// edit. Nobody reads those once it is removed and erased.
+var ErrSlotsUnread = errs.Also(errors.New("this device has read too few mailboxes, which may have edits that it left there; "+
+	"if they are gone for good, set a list of servers without them"), errs.ErrUnreached)
+
+// AskToRetire signs this device's request to be removed. It must follow a round.
 func (d *Driver) AskToRetire() error {
 	return d.Do(func(c *core.Core) error {
 		if err := d.checkNothingAside(); err != nil {
 			return err
 		}
+		if !c.Replica.Retiring() && !hasReadSlots(c) {
+			return cmp.Or(c.Replica.CannotRetire(), ErrSlotsUnread)
+		}
 		return c.Replica.AskToRetire()
 	})
+}
+
+// hasReadSlots counts those of earlier keys too. A peer's answer does not stand in for a mailbox here, as it does for a sync.
+func hasReadSlots(c *core.Core) bool {
+	read, all := c.Scheduler.LastVerdict().Read, c.Replica.Places.AllServers()
+	if all != nil && len(all.Mailboxes) > 0 && read.Got == 0 { // A round that is set to use no servers needs none.
+		return false
+	}
+	return read.Enough() && !slices.ContainsFunc(c.Replica.Places.Abandoned(), func(a *places.Abandoned) bool { return !a.Read })
 }
 
 // checkNothingAside needs the lock.

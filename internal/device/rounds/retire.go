@@ -25,18 +25,19 @@ func Retire(ctx context.Context, d *driver.Driver) (*membership.Member, error) {
 		return nil, err
 	}
 	isOut := func(c *core.Core) bool { return !c.Replica.Self().Paired() }
-	// The round's verdict is not asked for. What it has brought may be a doubt, and the request judges by that.
+	// A round need not succeed. The request judges by the mailboxes that it has read, and the doubts that it has brought.
 	for {
 		_ = Sync(ctx, d, false)
 		asked := d.AskToRetire()
+		localOnly := errors.Is(asked, replica.ErrNotHandedOver)
 		if errors.Is(asked, replica.ErrNotPaired) {
 			return d.EraseRetired()
-		} else if asked != nil && !errors.Is(asked, replica.ErrNotHandedOver) {
+		} else if asked != nil && !localOnly && !errors.Is(asked, driver.ErrSlotsUnread) {
 			return nil, asked
 		}
 		pause, cancel := context.WithTimeout(ctx, retireAgain)
 		err := d.Await(pause, func(c *core.Core) bool {
-			return isOut(c) || asked != nil && c.Replica.Acks.WithoutBrowsers().LocalOnly() == 0
+			return isOut(c) || localOnly && c.Replica.Acks.WithoutBrowsers().LocalOnly() == 0
 		})
 		if cancel(); err == nil && asked == nil {
 			return d.EraseRetired()
@@ -45,8 +46,10 @@ func Retire(ctx context.Context, d *driver.Driver) (*membership.Member, error) {
 		case ctx.Err() == nil && !errors.Is(err, errs.ErrClosed):
 		case !errors.Is(err, context.DeadlineExceeded) && err != nil:
 			return nil, err
-		case asked != nil:
+		case localOnly:
 			return nil, errs.Also(asked, errs.ErrLocalOnly)
+		case asked != nil:
+			return nil, asked
 		default:
 			return nil, errs.Also(replica.ErrUnanswered, replica.ErrRetiring)
 		}

@@ -37,9 +37,6 @@ func (r *Replica) Retiring() bool { return r.trust.Roster().Request(r.trust.Self
 
 // AskToRetire signs the request, unless the one that stands will do.
 func (r *Replica) AskToRetire() error {
-	if err := r.writable(); err != nil {
-		return err
-	}
 	purges, err := r.checkLeaver()
 	if err != nil {
 		return err
@@ -61,8 +58,17 @@ func (r *Replica) AskToRetire() error {
 	return err
 }
 
+// CannotRetire says why AskToRetire would refuse.
+func (r *Replica) CannotRetire() error {
+	_, err := r.checkLeaver()
+	return err
+}
+
 // checkLeaver says why this device must not ask, or returns the purges that an heir must be able to undo.
 func (r *Replica) checkLeaver() (purges []format.Digest, err error) {
+	if err := r.writable(); err != nil {
+		return nil, err
+	}
 	roster := r.trust.Roster()
 	heirs := r.peers.That(func(p *peers.Peer) bool { return p.Browser == nil && roster.Request(p.Member) == nil })
 	switch hosted := roster.HostedBy(r.trust.Self()); {
