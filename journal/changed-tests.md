@@ -1324,17 +1324,20 @@ A second reader, a model that ran nothing, found both stricter than before.
 ## The model keeps an undo's sides apart
 
 The model in `lab/edits` let one side of a conflict that an undo had put back replace the other's past, unless their values were equal. It now never does.
-That demands more current values after a second undo, and [found the same fault in the product](bugs/a-second-undo-drops-one-side-of-a-conflict.md). One sample that it had rejected passes. It has had no second reader.
+That demands more current values after a second undo, and [found the same fault in the product](bugs/a-second-undo-drops-one-side-of-a-conflict.md). One sample that it had rejected passes.
+A second reader, a model that read the change, found it as strict: the model still names one exact result, and lets fewer values count as replaced.
 
 ## A reader that no longer has to wait
 
 `keeper-is-removed-by-its-reader-who-waits` expected a reader to be behind after it had removed the keeper. It [now gets the edit](bugs/an-edit-waits-if-its-reader-removes-the-keeper.md), so the mailboxes withhold the keeper's pages from it. The expectations are the same.
+A second reader, a model, found it as strict: the one added line only keeps the old situation alive.
 
 ## A recovered device holds what its backup's writer had left
 
 `TestARecoveredDeviceDoesNotForgetThatItIsBehind` wanted no doubt but `unopened`. The device [now gets the last edit](bugs/a-rejoined-folder-does-not-read-its-old-slot.md#a-recovery-from-a-backup-file), as held.
 The test demands that, accepts it, and then has the same assertions.
-The transcript `recover_unopened` needs a deposit that the new device cannot open, so the backup is now made under keys that the depositor has not heard of. Its assertions are the same. Neither has had a second reader.
+The transcript `recover_unopened` needs a deposit that the new device cannot open, so the backup is now made under keys that the depositor has not heard of. Its assertions are the same.
+A second reader, a model, found both as strict. It ran the transcript's earlier story on the real programs: the new device now shows the depositor's value.
 
 ## Four gateways, and a witness for a shed dial
 
@@ -1350,7 +1353,8 @@ The peer of `TestAVisitIsRememberedOnlyOnceItHasDoneItsJob` is now in a drawer, 
 
 ## Retiring, a free name, and a question in `init`
 
-These follow [new commands](retiring.md), and have had no second reader.
+These follow [new commands](retiring.md). A second reader, a model that read the changes, found the first two stricter, and `erasure` too.
+`refused` is as strict for every script without `retire`. It takes the product's own word that a request stands, so it would miss one that stood wrongly.
 
 - The transcript `names` wants the refusal of a taken name to offer a free one, where it wanted the words "another --name". `TestTerminal` answers the new question about a backup folder.
 - The simulator's check `refused` excuses a device whose own request to retire stands. `erasure` lets a device ask about its own answer to a request, and no longer takes that for confirmed.

@@ -22,7 +22,6 @@ Several faults were [filed as limits by mistake](bugs/C3-faults-that-were-filed-
 | A disk that is rolled back to before a change of the server list must meet a peer directly or by bundle, if no server that it has ever known is still in use. Its `sync` exits 7, and its peers turn `stale`. A [publisher's editions](../docs/operate/server-lists.md) avoid that. | It knows nobody else to ask. |
 | Until [both have been used](a-stored-standing-for-copies.md), a folder and a copy of it are one device, so an edit that either has acknowledged is synced. `renew` on a copy ends the alarms about it; it needs the passphrase, and is announced as a pairing. | They have the same keys. Look at pairings that you did not make. |
 | An edit that was synced is held, not applied, if its device's remover had not received it. So are those that a `renew` did not fetch first, and some over 1,024 revisions below a cut whose tip no device has. Reads warn, `status --check` fails, and `held accept --device` applies them. | Nothing orders the edit and the removal. A thief's later edit gives the same bytes, so any rule that applies one applies the other. |
-| An edit that only the mailboxes have is lost if its author's keys are removed before any device has read it, and no folder or backup has those keys: the device was lost, or put back to before it took them. | [The slot](bugs/a-rejoined-folder-does-not-read-its-old-slot.md) has the same bytes as a thief's, and a removal cannot wait for a mailbox. |
 | If a device that ran `recover --keep-others` was paired by one whose remover had not seen that pairing, its edits from before the recovery are held. | The paper key vouches for the new keys. To vouch for the earlier ones would keep in every device that they had paired. |
 | After two uses of the paper key that have not seen each other, only the devices on both lists are paired, until it is used once more. An alarm says so. | Nothing orders two things that never met, and either machine may have been stolen since. |
 | A device that is paired or renewed while the paper key is used elsewhere needs `devices approve`. A thief's victim comes back only if you name it with `--keep`. | Only the owner can tell his device from a thief's. |
@@ -64,7 +63,7 @@ for devices that have been away ([places](../docs/spec/sync.md#places)).
 | Someone who forges source addresses | Have a server send a third party three times what he sends, within that address's rate. Crowd out datagrams with a flood from many addresses. After a server's crash, have one recorded request served again, and see its reply's size. | Use up another address's allowances, or end its lease. |
 | Someone on the local network | Replay a recorded announcement, to learn whether that vault's device is present. | Open a link, or tell whose vault it is. |
 | Someone who sees a pairing code | Ask to be paired first. Learn up to four of the vault's servers, with their tokens. With `invite --yes`, succeed. | Match the check words, or lead the newcomer into another vault. |
-| Someone with the paper key and a copy or backup | Everything, in that vault. With a backup he can also open its writer's letters, unnoticed, until that has new keys. | Read or enter the vault to which [`paper-key replace`](../docs/use/guide.md#the-paper-key) moves. What he writes in the old one afterwards can only come there as held. |
+| Someone with the paper key and a copy or backup | Everything, in that vault. Unnoticed, he can read the edits that any device leaves in a mailbox. With a backup he can also open and forge its writer's letters, until that has new keys. | Read or enter the vault to which [`paper-key replace`](../docs/use/guide.md#the-paper-key) moves. What he writes in the old one afterwards can only come there as held. |
 
 A thief and the owner hold the same kind of keys, so no rule can tell them apart. A removal therefore shows as pending, by name, until every device has
 heard of it. If a thief wins, `keystead recover` takes the vault back from any surviving copy. Change the passwords

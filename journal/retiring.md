@@ -31,6 +31,7 @@ A removed device gets a dismissal and no statement, so the removal itself has to
 
 Saves are refused while the request stands, since one that crossed the removal would be stranded. `--cancel` ends that, and is how the last two devices get out of waiting for each other.
 A wrong guess: we first expected the leaver to refuse whenever a plain removal had crossed the answer. In 1 of 30 seeds it heard only the answer, and nothing can tell it more. The edit is then held on the heir, and is not lost.
+A second reader, a model, lets that stand as a price and not as a proof. A leaver that waited for every device would avoid it, but could not retire while one is away. The side that it takes loses no value.
 
 A trial with real processes found one dead end. A NAS that ran the vault's only servers was removed while its `retire` was not waiting, and never heard: its heir leaves a removed device's servers at once.
 To keep visiting those would add a state to every device, for a server that is about to go. So such a device is told to set others first.

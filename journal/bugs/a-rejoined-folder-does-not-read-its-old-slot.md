@@ -33,19 +33,21 @@ The simulator's check `authentic` [had to allow this reading](../changed-tests.m
 
 **Fix** (`recovery/backup/slots.go`). A backup has the half of its writer's link key that opens envelopes, sealed to the paper key. The recovered device reads that writer's slots as a folder reads those of its earlier keys, and then erases the key.
 
-**The price.** Whoever has the paper key and a backup can now open that writer's letters with no trace. Before, he had to use the paper key, which every device announces. Any way for a recovery to read a slot alone has this price, since he has all that the owner has.
+**The price.** Whoever has the paper key and a backup can now open that writer's letters with no trace. Any way for a recovery to read a slot alone has this price, since he has all that the owner has.
+A second reader, a model, found by reading that the price is larger than was said, and that part of it is older:
+
+- Letters carry edits and grants, and each grant is also for the paper key. So he reads later passwords, and any recorded traffic of that writer, with values that were purged before the backup.
+- The same key proves an envelope's sender. He can write letters in the writer's name, and to the writer in any peer's, though he can sign no statement or edit in them.
+- A head with parts is sealed to the paper key too, and has the key of its parts. So the paper key and any copy already opened every device's backlog.
 
 | Option | Why not |
 |---|---|
-| Seal each deposit to the paper key too | It would reach every lost device's slots. But it adds a reader to each envelope, and the price would be every device's letters. Reasoned |
+| Seal each deposit to the paper key too | It would reach every lost device's slots. But it adds a reader to each envelope, and the price would be every device's letters. Reasoned, and wrong for a head with parts, which has that reader |
 | The backup also has the writer's earlier keys | Their slots may be a thief's, and the writer has read them once. A draft did this |
 | Every device reads a removed one's slot, and holds what is there | It stores edits on a removed key's word, against the second promise, and does nothing if no other device is left. Reasoned |
 
 **Tests.** All four cases of `TestARecoveryFromABackupReadsWhatItsWriterHadLeft` failed before, and so did 6 seeds of 6 of the scenario `a-recovery-from-a-file-reads-its-writers-slot`.
 
-## What is left, as a limit
+## What is left
 
-If no folder and no backup has the writer's keys, nobody reads its slot once it is removed. That is a lost device with no backup of its own, or a disk that is put back to before it took those keys. A device that syncs before the removal gets the edit.
-
-The remover has the same bytes as if the device had been stolen, and the slot the same as a thief's. It takes the side of the second promise. It could avoid the loss only by reading the mailboxes before every removal, and a thief may be waiting for that.
-Filing this as a limit fixes nothing, and the argument has had no second reader. The simulator's check `authentic` holds the safe side in every run.
+If no folder and no backup has the writer's keys, nobody reads its slot once it is removed. That was filed here as a limit, and [a second reader reopened it](a-lost-devices-left-edit-is-never-read.md).

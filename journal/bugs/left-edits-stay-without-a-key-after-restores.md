@@ -14,7 +14,10 @@ Both private keys to which the grant was sealed are then gone, and only the pape
 **How it was traced.** 1,500 random scripts had two devices take turns, be put back, and mostly take new keys at once. After one use of the paper key on the first device, 53 of them left `no-key` on some device.
 After two more uses on each, none did, and 46 of the 53 had held values. Whether each edit came back was checked in one.
 
-**Test.** The scenario `the-paper-key-opens-an-edit-whose-readers-have-new-keys` holds the safe side: reads warn, and the second use brings the edit back. Filing this as a limit fixes nothing, and it has had no second reader.
+**Test.** The scenario `the-paper-key-opens-an-edit-whose-readers-have-new-keys` holds the safe side: reads warn, and the second use brings the edit back. Filing this as a limit fixes nothing.
+
+**A second reader,** a model, lets the limit stand for the traced story. No key on any device opens the grant, so only a device that kept the paper key could do better. The doubt is shown, and its remedy works.
+That the filed run had this cause is still a guess.
 
 ## A later sweep, at 0eb50250
 

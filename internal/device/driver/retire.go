@@ -27,7 +27,7 @@ func (d *Driver) AskToRetire() error {
 		if err := d.checkNothingAside(); err != nil {
 			return err
 		}
-		if !c.Replica.Retiring() && !hasReadSlots(c) {
+		if !c.Replica.Retiring() && !d.hasReadSlots(c) {
 			return cmp.Or(c.Replica.CannotRetire(), ErrSlotsUnread)
 		}
 		return c.Replica.AskToRetire()
@@ -35,9 +35,12 @@ func (d *Driver) AskToRetire() error {
 }
 
 // hasReadSlots counts those of earlier keys too. A peer's answer does not stand in for a mailbox here, as it does for a sync.
-func hasReadSlots(c *core.Core) bool {
-	read, all := c.Scheduler.LastVerdict().Read, c.Replica.Places.AllServers()
-	if all != nil && len(all.Mailboxes) > 0 && read.Got == 0 { // A round that is set to use no servers needs none.
+func (d *Driver) hasReadSlots(c *core.Core) bool {
+	read, counted := c.Scheduler.LastVerdict().Read, c.Replica.Editions.Servers()
+	if counted == nil { // Beside a list, nothing counts as left in the owner's own mailboxes.
+		counted = c.Replica.Places.AllServers()
+	}
+	if counted != nil && len(counted.Mailboxes) > 0 && read.Got == 0 { // A round that is set to use no servers needs none.
 		return false
 	}
 	return read.Enough() && !slices.ContainsFunc(c.Replica.Places.Abandoned(), func(a *places.Abandoned) bool { return !a.Read })
