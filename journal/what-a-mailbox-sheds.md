@@ -58,7 +58,7 @@ At load 2 this gains nothing that these runs can show. We took it for the heavie
 | with [edits deposited before the muster ends](../lab/trials/deposit-before-the-muster-ends.patch), by light devices only | the same | 0.5; 1.5 | **2.0** |
 
 These strike all living mailboxes at once, which is the worst case. The devices' timers were 4.8 s late at p99 in the first row, 2.5 s in the cold restart, and at most 0.7 s in the others.
-A cold restart also takes the filled store out of memory for the next run, as it did for the full disk here.
+A cold restart also takes the filled store out of memory for the next run, as it did for the full disk here. So did a run of the returns alone at load 1 on a whole core, which gave 3.2; 16 s where warm ones had 0.6; 1.1 to 2.2. It left a third of the core idle at the start, and was not repeated warm.
 
 A device takes no turn from a refusal that came through a gateway, which could forge one for each mailbox. Whoever else is on its path can put off an idle device's dial for up to ten minutes, if he also drops the true reply.
 Deriving the tickets' keys from the server's own would end this fault. It was not built, since a stolen key would then open every datagram that had been recorded.
@@ -66,6 +66,9 @@ Deriving the tickets' keys from the server's own would end this fault. It was no
 ## What stands in the way
 
 - **Load 2 meets 5 s and 30 s only narrowly, and had not caught up after 40 s.** Its asks alone take about a third of the core, at 15 µs each with their system calls.
+- **Load 4 does not recover in 130 s.** In one run of the returns at load 4 all were current by 108 s (p99 15), and 3 edits were still not stored. The mailbox stayed full.
+  It served 33,000 of 104,000 check-ins, and 107,000 pings. By a reading, a check-in that is lost or put off for ten seconds costs its path, and that a ping, a read and the same check-in again.
+  A device should instead give such a check-in up, and keep the path. That is not built.
 - **Lost tickets miss 10 s and 30 s.** Resets and refusals take about 40% of the core and keep the reader behind, which holds handshakes to their slow pace. The connections that wait for those fill the mailbox.
   Each returning device dials all its mailboxes, where one or two would do.
 - **The slow disk misses 5 s, and the disk is not the cause.** With a fast one the p99 is 4.2 s: a device deposits the edit that it brings only when its muster has ended, and its absent peer has had time to answer.
