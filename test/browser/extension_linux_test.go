@@ -10,12 +10,14 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/extension"
+	"keystead.example/keystead/internal/app/page"
 	"keystead.example/keystead/internal/app/webapp/wasmbuild"
 	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/kit"
@@ -65,6 +67,7 @@ func TestTheExtension(t *testing.T) {
 		s.pair(startServers(t, filepath.Join(bin, "keystead-server")))
 		for _, step := range []func(){
 			s.findFields, s.fillALogin, s.fillACode, s.giveStrangersNothing, s.saveANewLogin, s.signInInTwoSteps, s.changeAPassword,
+			s.keepWhatWasTyped, s.changeAnotherAccount,
 			s.carryAFile, s.lockOutOfSight, s.stopTheBackground, s.unlockByFingerprint, s.surviveACrash,
 		} {
 			step()
@@ -81,6 +84,9 @@ func serveSites(t *testing.T) *net.TCPAddr {
 		"/name": `<form method=post action=/secret><input id=user name=user></form>`,
 		"/secret": `<dialog id=box><p><input id=password type=password><button id=show onclick="password.type='text'">Show</button>
 			<p><button id=send>Next</button></dialog><script>box.showModal()</script>`,
+		"/hash":   strings.Replace(login, "id=send", `id=send onclick="password.value = btoa(password.value)"`, 1),
+		"/own":    regexp.MustCompile(`<meta name="application-name".*`).FindString(string(must(page.Files.ReadFile("web/index.html")))) + login,
+		"/pin":    `<form method=post action=/in><input id=pin type=password></form>`,
 		"/code":   `<form><input id=code autocomplete=one-time-code></form>`,
 		"/change": `<div><p><input id=old type=password><p><input id=new type=password><p><input id=again type=password><p><div role=button id=send>Change</div></div>`,
 	}

@@ -1,9 +1,15 @@
 // What the parts of the extension say to each other. Only tsc reads this file.
 
-/** A login as a form has it. The address is the frame's own word, and counts only at the origin that the browser names. */
-type Typed = { address: string; login: string; password: string };
-/** One that waits for the owner to save it. With no password, it is the first step of a sign-in. */
-type Unsaved = Typed & { id: string; tab: number; at: number; quiet: boolean };
+/**
+ * A login as a form has it. The address is the frame's own word, and counts only at the origin that the browser names.
+ * A form is known by the names of its password fields, since a second try often has another address.
+ */
+type Typed = { address: string; login: string; password: string; form: string };
+/**
+ * One that waits for the owner to save it. With no password, it only names the account for a later form, whose name is then guessed.
+ * A rival is another password for the same name and site.
+ */
+type Unsaved = Typed & { id: string; tab: number; at: number; guessed: boolean; hasRival: boolean; quiet: boolean };
 
 /** All that a site's frame can ask of opener.js. No answer depends on the vault. */
 type FromSite = { ask: "fill" | "save" | "not-now" | "is-offered" } | { ask: "note"; typed: Typed };
@@ -32,7 +38,7 @@ type Choice = {
   draft: boolean;
   sibling: boolean;
 };
-type SiteForm = Partial<Typed> & { address: string; choice?: Choice; longest?: number };
+type SiteForm = { address: string; login?: string; password?: string; choice?: Choice; longest?: number };
 
 interface Actions {
   "site-logins": [SiteForm, { list: List<Choice>; may_lack: boolean; left_out: boolean }];

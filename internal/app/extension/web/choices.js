@@ -56,35 +56,43 @@ export function fillCard({ wants, within, fill: give }, { list, may_lack, left_o
 }
 
 /** @param {Unsaved} unsaved @param {Actions["site-logins"][1]} found @param {(outcome: string) => unknown} end */
-export function saveCard({ address, login, password }, { list }, end) {
+export function saveCard({ address, login, password, guessed, hasRival }, { list }, end) {
   const name = input({ value: login });
   const options = h("div", "stack");
-  /** @param {Choice} [choice] */
+  /** An update never renames an account. @param {Choice} [choice] */
   async function save(choice) {
-    await call("site-save", { address, login: name.value, password, choice });
+    await call("site-save", { address, login: choice?.login || name.value, password, choice });
     await end("The login is saved.");
   }
+  /** @param {Choice} choice */
+  const update = (choice) => option("Update ", choice, () => save(choice));
   function draw() {
-    // An update would give another account's record this one's name.
-    const same = (list ?? []).filter((choice) => !choice.draft && !choice.sibling && (!name.value || !choice.login || choice.login === name.value));
+    const accounts = (list ?? []).filter((choice) => !choice.draft && !choice.sibling);
+    const same = accounts.filter((choice) => !name.value || !choice.login || choice.login === name.value);
     const saved = same.find((choice) => choice.saved && (!name.value || choice.login));
+    const offered = saved ? [] : same;
+    // Unless the form or the owner has named the account, it can be any.
+    const isNamed = name.value && !(guessed && name.value === login);
+    const others = isNamed ? [] : accounts.filter((choice) => !choice.saved && !offered.includes(choice));
     fill(
       options,
       saved
         ? [p("The vault has this login already, as ", named(saved.path), "."), row(button("Good", () => end("Nothing was changed."), "primary"))]
         : [
-            same.map((choice) => option("Update ", choice, () => save(choice))),
+            offered.map(update),
             row(
-              button("Save as a new login", () => save(), same.length ? "" : "primary"),
+              button("Save as a new login", () => save(), offered.length ? "" : "primary"),
               button("Discard", () => end("The login was not saved.")),
             ),
           ],
+      others.length > 0 && [p("The form did not name the account. If this is another's new password:"), others.map(update)],
     );
   }
   name.oninput = draw;
   draw();
   return card(
     h("h2", {}, "A login for ", siteOf(address)),
+    hasRival && note("warning", "Another password was typed for this account too. Look at this one before you save it."),
     field("User name", name),
     h("details", {}, h("summary", {}, "Show the password"), h("code", {}, named(password))),
     options,

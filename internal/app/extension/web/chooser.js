@@ -70,7 +70,7 @@ function openScreen() {
     const unsaved = (await api.runtime.sendMessage({ ask: "unsaved", tab })) || [];
     const toFill = await Promise.all(frames.map(async (to) => ({ to, found: await lookUp({ address: to.wants.address }) })));
     const toSave = await Promise.all(unsaved.map(async (u) => ({ u, found: await lookUp({ address: u.address, password: u.password }) })));
-    const waiting = toSave.filter(({ u }) => !outcomes.has(u.id)); // One may have been answered meanwhile.
+    const waiting = toSave.filter(({ u }) => !outcomes.has(u.id)).reverse(); // One may have been answered meanwhile.
     const idle = toFill.length + toSave.length + outcomes.size === 0;
     keep(told, idle ? ["This page has no login to fill in or to save."] : [...outcomes.values()], (text) => card(p(text)));
     keep(saves, waiting, ({ u, found }) =>

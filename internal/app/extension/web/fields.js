@@ -20,10 +20,19 @@ const fields = (() => {
     return seenAsPassword.has(box) && !isFor(box, "one-time-code") && !isFor(box, "cc-csc");
   }
 
+  const codeNames = /(^|[^a-z])(t?otp|[2m]fa)|otp$|one.?time|two.?factor|(auth|verif)[a-z]*.?code|^code$/i;
+
   /** @param {HTMLInputElement} box */
-  const isCode = (box) =>
-    isFor(box, "one-time-code") ||
-    (isText(box) && isNamed(box, /(^|[^a-z])(t?otp|[2m]fa)|otp$|one.?time|two.?factor|(auth|verif)[a-z]*.?code|^code$/i));
+  const isCode = (box) => isFor(box, "one-time-code") || (isText(box) && isNamed(box, codeNames));
+
+  /** Sites mask other secrets too. One that stands alone may be the password all the same. @param {HTMLInputElement[]} masked */
+  function passwordsOf(masked) {
+    const plain = masked.filter((box) => !isNamed(box, codeNames) && !isNamed(box, /(?<![a-z])pin(?![a-z])|answer|token/i));
+    return plain.length ? plain : masked;
+  }
+
+  /** The names that ASP.NET gives have "PlaceHolder". @param {HTMLInputElement} box */
+  const isOld = (box) => isFor(box, "current-password") || isNamed(box, /(?<!h)old|current/i);
 
   /** @param {HTMLInputElement} box */
   const isLogin = (box) => isText(box) && (isFor(box, "username") || box.type === "email" || isNamed(box, /user|login|e.?mail|account|identifier/i));
@@ -66,9 +75,10 @@ const fields = (() => {
   /** @param {Element} from @returns {Fields} */
   function around(from) {
     const boxes = boxesAround(from);
-    const passwords = boxes.filter(isPassword);
+    const masked = boxes.filter(isPassword);
+    const passwords = passwordsOf(masked);
     const digits = boxes.filter((box) => isText(box) && box.maxLength === 1);
-    const codes = digits.length >= 5 ? digits : boxes.filter(isCode).slice(0, 1);
+    const codes = digits.length >= 5 ? digits : boxes.filter((box) => isCode(box) || (masked.includes(box) && isNamed(box, codeNames))).slice(0, 1);
     const texts = boxes.filter((box) => isText(box) && !codes.includes(box));
     const before = texts.filter((box) => passwords[0] && boxes.indexOf(box) < boxes.indexOf(passwords[0]));
     const alone = passwords.length ? undefined : (texts.find((box) => box === from && isLogin(box)) ?? texts.find(isLogin));
@@ -89,19 +99,24 @@ const fields = (() => {
   }
 
   /** The field for the password that the site has now. @param {Fields} of */
-  const current = ({ passwords }) =>
-    passwords.find((box) => isFor(box, "current-password")) ?? passwords.find((box) => !isFor(box, "new-password")) ?? passwords[0];
+  const current = ({ passwords }) => passwords.find(isOld) ?? passwords.find((box) => !isFor(box, "new-password")) ?? passwords[0];
 
   /** Those for a new one. Of two with no marks, the first is for the old one if only that has been typed. @param {Fields} of */
   function fresh({ passwords }) {
     const marked = passwords.filter((box) => isFor(box, "new-password"));
     const [one, two] = passwords;
-    if (marked[0]) return passwords.slice(passwords.indexOf(marked[0])).filter((box) => !isFor(box, "current-password"));
-    return passwords.slice(passwords.length > 2 || (one && two && (isFor(one, "current-password") || (one.value && !two.value))) ? 1 : 0);
+    if (marked[0]) return passwords.slice(passwords.indexOf(marked[0])).filter((box) => marked.includes(box) || !isOld(box));
+    const others = passwords.filter((box) => !isOld(box));
+    if (others[0] && others.length < passwords.length) return others;
+    return passwords.slice(passwords.length > 2 || (one?.value && two && !two.value) ? 1 : 0);
   }
 
-  /** The password that the site will have once it has taken the form. @param {Fields} of */
-  const typedPassword = (of) => (fresh(of).findLast((box) => box.value) ?? of.passwords.findLast((box) => box.value))?.value ?? "";
+  /** The password that the site will have once it has taken the form. Only a new one is typed twice. @param {Fields} of */
+  function typedPassword(of) {
+    const full = of.passwords.filter((box) => box.value);
+    const twice = full.find((box) => full.some((other) => other !== box && other.value === box.value));
+    return (twice ?? fresh(of).findLast((box) => box.value) ?? full.at(-1))?.value ?? "";
+  }
 
   return { around, takesPart, first, current, fresh, typedPassword };
 })();

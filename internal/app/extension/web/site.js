@@ -50,6 +50,8 @@
   let redraw = 0;
   /** What the chooser last filled in, which needs no saving. @type {Values} */
   let given = {};
+  /** Whether a password has been read since the owner last acted. The site's own handlers may then have hashed it in its field. */
+  let isRead = false;
 
   /** It goes above the field, since many sites have a button of their own inside. */
   function placeKey() {
@@ -94,11 +96,13 @@
 
   /** Notes what a form has as the owner sends it. @param {Element | undefined} from */
   function sent(from) {
-    if (!from || !navigator.userActivation.isActive) return;
+    if (!from || isRead || !navigator.userActivation.isActive) return;
     const found = fields.around(from);
     const [login, password] = [found.login?.value ?? "", fields.typedPassword(found)];
+    isRead = !!password;
     const known = password && password === given.password && (!login || !given.login || login === given.login);
-    if (!known && (login || password)) send({ ask: "note", typed: { address: location.href, login, password } });
+    const typed = { address: location.href, login, password: known ? "" : password, form: found.passwords.map((box) => box.name || box.id).join() };
+    if (login || typed.password) send({ ask: "note", typed });
   }
 
   /** Many sites send a login by script, at a click on something that only looks like a form's button. @param {Event} event */
@@ -127,6 +131,7 @@
   function fill(found, values) {
     const { login, password, code = "", generated } = values;
     if (password) given = values;
+    isRead = false;
     const named = put(found.login, login);
     return [
       password ? put(fields.current(found), password) : named,
@@ -165,6 +170,7 @@
   addEventListener("click", focus, true); // A field that had the focus from the start may not have been drawn then.
   addEventListener("focusout", (event) => event.relatedTarget !== key?.host && key?.hide(), true);
   for (const type of ["scroll", "resize"]) addEventListener(type, () => key?.host.isConnected && placeKey(), { capture: true, passive: true });
+  for (const type of ["pointerdown", "keydown", "input"]) addEventListener(type, (event) => (isRead &&= !event.isTrusted), true);
   addEventListener("submit", (event) => sent(targetOf(event)), true);
   addEventListener("keydown", (event) => event.key === "Enter" && targetOf(event) === touched && sent(touched), true);
   addEventListener("click", clicked, true);

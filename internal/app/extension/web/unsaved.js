@@ -23,17 +23,21 @@ export function change(edit) {
 }
 
 /**
- * Notes a form's login, in place of the last that was typed at that site in that tab. It takes that one's name if it has none.
- * A name alone replaces no password.
+ * Notes a form's login. With no name, it takes the last that was sent at that site in that tab, as a guess.
+ * It replaces only another try at the same form for the same name, since a later form may ask for a PIN, or for the old password.
  * @param {number} tab @param {Typed} typed
  */
-export const note = (tab, { address, login, password }) =>
+export const note = (tab, { address, login, password, form }) =>
   change((list) => {
-    if (Math.max(login.length, password.length, address.length / 8) > longest) return list;
+    if (Math.max(login.length, password.length, form.length, address.length / 8) > longest) return list;
     const here = list.filter((u) => u.tab === tab && new URL(u.address).origin === new URL(address).origin);
-    const others = list.filter((u) => !here.includes(u) || (u.password && !password));
     const name = login || (here.at(-1)?.login ?? "");
-    return [...others, { id: crypto.randomUUID(), tab, address, login: name, password, at: Date.now(), quiet: false }].slice(-most);
+    const earlier = here.filter((u) => password && u.password && u.login === name);
+    const replaced = [...here.filter((u) => !u.password), ...earlier.filter((u) => u.form === form || u.password === password)];
+    const rivals = earlier.filter((u) => !replaced.includes(u));
+    const others = list.filter((u) => !replaced.includes(u)).map((u) => (rivals.includes(u) ? { ...u, hasRival: true } : u));
+    const marks = { guessed: !login, hasRival: rivals.length > 0, quiet: false };
+    return [...others, { id: crypto.randomUUID(), tab, address, login: name, password, form, at: Date.now(), ...marks }].slice(-most);
   });
 
 /** Whether a tab shows the offer to save. @param {Unsaved[]} list @param {number} tab */
