@@ -63,12 +63,42 @@ func (s *State) PurgesOf(item string) (notes []Write) {
 // ItemsWithIDs returns the items that a record stands for, but for rows, which nothing tells apart.
 func (h Heads) ItemsWithIDs() (items []string) {
 	for item := range h.importedItems() {
-		r := codec.Reader{Rest: []byte(item)}
-		if r.List(1); len(r.List(1)) > 0 {
+		if hasID(item) {
 			items = append(items, item)
 		}
 	}
 	return items
+}
+
+func hasID(item string) bool {
+	r := codec.Reader{Rest: []byte(item)}
+	r.List(1)
+	return len(r.List(1)) > 0
+}
+
+// WentWithImport reports whether a mark says that the undoing of its import put the record in the trash. A later delete is the owner's own.
+func (h Heads) WentWithImport(mark Write) bool {
+	return len(mark.Value) > codec.SourceItemAt && mark.Value[0] == codec.SourceUndone && slices.ContainsFunc(h.Of(codec.KeyState), func(state Write) bool {
+		return state.Of.Source().Edit == mark.Of.Source().Edit && state.Of.Header().Time == mark.Of.Header().Time
+	})
+}
+
+// UndoneItem is the name under which a purge notes an item whose record went with its import. No item's own name begins so.
+func UndoneItem(item string) string { return "\x00" + item }
+
+// UndoneItems returns the UndoneItem of each such item of a record.
+func (h Heads) UndoneItems() (items []string) {
+	for _, mark := range h.Of(codec.KeySource) {
+		if h.WentWithImport(mark) && hasID(mark.Value[codec.SourceItemAt:]) {
+			items = append(items, UndoneItem(mark.Value[codec.SourceItemAt:]))
+		}
+	}
+	return items
+}
+
+// OnlyUndone reports whether the notes say that an item's record was purged after its import was undone, and never otherwise.
+func (s *State) OnlyUndone(item string) bool {
+	return s.PurgesOf(UndoneItem(item)) != nil && s.PurgesOf(item) == nil
 }
 
 // HasMarkOf reports whether any live mark of a record is of an item that passes. It spares most records the sorting of their heads.

@@ -23,7 +23,8 @@ func (e *Editor) WantItems(items ...string) {
 func (e *Editor) emitItemNotes() {
 	items := map[string]string{} // with the import that brought each
 	for r := range e.purged {
-		for _, item := range r.Heads(nil).ItemsWithIDs() {
+		h := r.Heads(nil)
+		for _, item := range append(h.ItemsWithIDs(), h.UndoneItems()...) {
 			items[item] = max(items[item], records.ImportOf(r))
 		}
 	}

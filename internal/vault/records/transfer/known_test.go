@@ -7,7 +7,6 @@ import (
 	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/records/recordstest"
-	"keystead.example/keystead/internal/vault/records/transfer"
 )
 
 func wrongIf(wrong bool, format string, args ...any) error {
@@ -32,12 +31,4 @@ func TestKnownAPurgeThatCrossesAnImportLeavesNoID(t *testing.T) {
 		recordstest.Equal(t, "records", len(b.List(true)), 0)
 		knownbug.Shows(t, "smaller-faults-of-a-second-import", wrongIf(b.Keeps("item-1"), "the item's ID is still stored"))
 	}
-}
-
-func TestKnownAnUndoneImportThatWasPurgedCanBeMadeAgain(t *testing.T) {
-	d := recordstest.NewDevice(t, 1)
-	d.Undo(wantOutcome(d, transfer.Added, item(10, "one")))
-	d.Purge("bank")
-	_, outcomes := d.Load(item(10, "one"))
-	knownbug.Shows(t, "smaller-faults-of-a-second-import", wrongIf(outcomes[0] == transfer.Purged, "it counts as deleted here"))
 }

@@ -152,7 +152,7 @@ func (im *importer) pair() {
 			}
 		} else if st.copyOf = firsts[st.fingerprint]; st.copyOf != nil {
 			st.outcome = Duplicate
-		} else if !st.Source.Revive && !revived[st] && im.ledger.has(st.Source) {
+		} else if !st.Source.Revive && !revived[st] && im.ledger.has(st.Source) && !im.State.OnlyUndone(mark{product: st.Source.Product, id: st.Source.ID}.item()) {
 			st.outcome = Purged
 		} else if firsts[st.fingerprint] = st; st.Source.Product != "" {
 			open = append(open, st)

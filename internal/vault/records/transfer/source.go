@@ -53,7 +53,7 @@ func (m mark) item() string {
 func parseMark(value string) (m mark, ok bool) {
 	r := codec.Reader{Rest: []byte(value)}
 	kind := r.Byte()
-	m.undone, m.onlySeen = kind == codec.SourceUndone, kind == codec.SourceSeen
+	m.onlySeen = kind == codec.SourceSeen
 	m.collection, m.date = binary.BigEndian.Uint32(r.Take(4)), int64(binary.BigEndian.Uint64(r.Take(8)))
 	m.product, m.id = string(r.List(1)), string(r.List(1))
 	if !m.onlySeen {
@@ -69,10 +69,7 @@ func marksOf(h records.Heads) (marks []mark) {
 		if !ok {
 			continue
 		}
-		// A later delete is the owner's own.
-		m.undone = m.undone && slices.ContainsFunc(h.Of(codec.KeyState), func(state records.Write) bool {
-			return state.Of.Source().Edit == w.Of.Source().Edit && state.Of.Header().Time == w.Of.Header().Time
-		})
+		m.undone = h.WentWithImport(w)
 		i := slices.IndexFunc(marks, func(o mark) bool { return o.product == m.product && o.id == m.id })
 		if i < 0 {
 			marks = append(marks, m)

@@ -213,7 +213,7 @@ func (im *importer) emit(st *step, collection uint32, random io.Reader) (err err
 		origin, err = m.cell(), im.ledger.add(st.Source, random)
 	}
 	if marks && im.byID[itemID{m.product, m.id}] == nil {
-		im.WantItems(m.item())
+		im.WantItems(m.item(), records.UndoneItem(m.item()))
 	}
 	switch first := cmp.Or(st.copyOf, st); {
 	case err != nil:
