@@ -35,9 +35,18 @@ A private key came back byte for byte from an export that `keepassxc-cli` had ed
 
 Not run: Chromium, any public site, and a passkey that KeePassXC made or used. Debian 12's KeePassXC is 2.7.4, which has none. The fields' names were checked against other programs that read them.
 
+## Passkeys from other products
+
+In a trial by a model, 0 of Bitwarden's 12 passkeys signed in: an import kept each as JSON. It now spells them in KeePassXC's fields. Teaching the host to read each product's JSON was the other option. That would have served records of 0.7.0 with no second import, but a KDBX export would not have carried them.
+
+Bitwarden's source gave the details. An ID is a UUID's 16 bytes, or base64url after `b64.` for a key that it imported. It has told sites that each key can be backed up. It uses only an item's first passkey, and it counts uses only if the count is above 0 already. Keystead always says 0, so `import` warns of such a key.
+
+`TestImportedPasskeysSignIn` has go-webauthn 0.18.0 ask for a sign-in, with verification required, and judge the host's answer. It does so for both of Bitwarden's kinds of ID and for the Credential Exchange Format, before and after a second import replaces the key, and a signature by another key must fail.
+The files are written by the test, after those sources. No real export was at hand.
+
 ## Where this falls short
 
-- Nothing tells the owner that a request waits, unless the page is open.
+- Nothing tells the owner that a request waits, unless the page was open.
 - The extension does not say when a page gives up. Approving after that saves a passkey that no site knows.
 - A site learnt without the owner's consent that the vault had no passkey for it, or an excluded one. That is [fixed](bugs/passkeys-depart-from-webauthn.md).
 - `audit` does not list passkeys that a removed device could read.

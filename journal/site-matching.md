@@ -18,6 +18,23 @@ In an earlier trial by a model, of a browser host, `Search` also matched notes a
 
 The git helper keeps its own, stricter match: one scheme, host and port, and a repository's path.
 
+## Sibling hosts
+
+Bitwarden fills in across a registrable domain, so its users' logins are saved for whichever host they first met. In a trial by a model, 5 of 5 such logins got nothing after an import. These options were weighed, and only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Import Bitwarden's default as a wider rule | The login of `mail.example.com` would again go to `blog.example.com` unasked |
+| Treat only `www.` as the bare name | It leaves `login.` and `accounts.` |
+| Always list the siblings | A second entry ends filling at one click, for every site that has its own login too |
+| List them, marked, only for a form that has no login | Chosen. `SiblingLogins` is a call of its own, so no present caller of `Logins` gets them by accident |
+
+A sibling is judged as the page would be at that host, so the rules for conflicts and split logins hold unchanged. A record that narrows any address is left out, and HTTP's own login gets none. A sibling cannot update the record.
+The look-up goes through the index's hosts, and only for a form that found nothing. It was not timed.
+
+Reading the extension's source showed two things that my first version had missed. With one setting it fills in, unasked, the UUID that was last chosen in the tab, so a click at `www.` would have counted at any sibling. A sibling's UUID now depends on the page's site; the test for that failed first.
+And it hides the notice at the head of the list if a login has no user name. It still counts two entries and fills in nothing, which the test in Firefox holds.
+
 ## Speed
 
 With 30,000 records, on a 32-core AMD EPYC virtual machine that other work kept busy (`go test . -run - -bench Logins`, five runs):

@@ -154,3 +154,20 @@ func TestEachSideOfAConflictIsAMarkedChoice(t *testing.T) {
 		t.Error(filled)
 	}
 }
+
+func TestASiblingsLoginIsMarkedAndCannotBeUpdated(t *testing.T) {
+	r := newRig(t)
+	r.put("Shop", "url", "www.shop.example", "username", "ann", "password", "old")
+	f := Form{Address: "https://shop.example", Login: "ann", Password: "old"}
+	if f.Choice = r.only(f); !f.Choice.Sibling || f.Choice.Doubt != "for www.shop.example" || f.Choice.Saved || must(r.Fill(f)).Password != "old" {
+		t.Errorf("the choice is %+v", f.Choice)
+	}
+	if _, err := r.Fill(Form{Address: "https://blog.shop.example", Choice: f.Choice}); !errors.Is(err, errChanged) {
+		t.Errorf("the choice counts at another host: %v", err)
+	}
+	f.Password = "new"
+	must(r.Save(f))
+	if got := r.only(f); got.Sibling || !got.Saved || must(r.vault.Get("Shop")).Fields["password"] != "old" {
+		t.Errorf("after a save the choice is %+v", got)
+	}
+}

@@ -49,6 +49,13 @@ func (p Place) Offers(ctx context.Context, vault ops.Caller) ([]Offer, error) {
 	for _, r := range slices.DeleteFunc(records, isOnlyPasskey) {
 		offers = append(offers, OffersOf(r)...)
 	}
+	// KeePassXC-Browser can fill in, unasked, the UUID that was last chosen in the tab. A click at one host must not count at another.
+	page, _ := site.Parse(p.Address)
+	for i, o := range offers {
+		if o.IsSibling() {
+			offers[i].UUID = uuidOf(o.UUID + page.String())
+		}
+	}
 	return offers, nil
 }
 
@@ -106,8 +113,7 @@ func OffersOf(r keystead.Record) []Offer {
 			return
 		}
 		// The UUID names the version, so an update says which one its page was given, whatever has been looked up since.
-		uuid := digest(fmt.Sprintf("%s %q", r.Version, fields))
-		offers = append(offers, Offer{r, fields, side, hex.EncodeToString(uuid[:16]), doubt})
+		offers = append(offers, Offer{r, fields, side, uuidOf(fmt.Sprintf("%s %q", r.Version, fields)), doubt})
 	}
 	for _, s := range r.Sides {
 		add(s.Fields, s.Device+" "+s.Time.Local().Format("2 Jan 15:04"))
@@ -118,6 +124,11 @@ func OffersOf(r keystead.Record) []Offer {
 		offers[0].Side = ""
 	}
 	return offers
+}
+
+func uuidOf(text string) string {
+	sum := digest(text)
+	return hex.EncodeToString(sum[:16])
 }
 
 // IsSibling reports whether it was saved for another host than the page's.

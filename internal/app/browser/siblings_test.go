@@ -12,12 +12,18 @@ func TestASiblingsLoginIsMarkedAndNeedsAClick(t *testing.T) {
 	x := newRig(t).approved()
 	x.put("shop", set{"url": "https://www.shop.example/in", "username": "ada", "password": "old"})
 	var got []entry
+	// The extension can fill in, unasked, the UUID that was last chosen in the tab.
+	uuids := map[string]bool{x.logins("https://www.shop.example")[0].UUID: true}
 	for _, page := range []string{"https://shop.example", "https://login.shop.example/in"} {
 		got = x.logins(page)
 		if len(got) != 2 || got[0].Name != ofSiblings || got[0].Login+got[0].Password != "" ||
 			got[1].Name != "[for www.shop.example] shop" || got[1].Password != "old" || got[1].SkipAutoSubmit != "true" {
 			t.Fatalf("%s got %+v", page, got)
 		}
+		if uuids[got[1].UUID] {
+			t.Errorf("a click at another host would count at %s", page)
+		}
+		uuids[got[1].UUID] = true
 	}
 	x.want(x.ask("get-logins", fields{"url": "https://shop.example", "httpAuth": "true", "keys": []fields{{"key": x.key}}}), errNoLogins.code)
 
