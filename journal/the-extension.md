@@ -28,7 +28,7 @@ The native host's code for offers and updates moved to `app/autofill`, and its t
 ## A new password
 
 At first one waited in memory, with the offer to save it. A phone may stop the browser while its owner reads the site's confirming mail, and the site would then have the only copy.
-Writing it into the account's record at once would replace a good password by one that the site may refuse. So it is saved as a draft under `generated/`, which can be filled in, and goes to the trash only when another record has its password. That also removed every special case from `unsaved.js`. A password that a site refused stays there until the owner deletes it.
+Writing it into the account's record at once would replace a good password by one that the site may refuse. So it is saved as a draft under `generated/`, which can be filled in, and goes to the trash only when another record has its password. That also removed every special case from `unsaved.js`. A password that a site refused stays there until the owner deletes it, so a draft [must not pass for the login](bugs/extension-draft-passes-for-the-login.md).
 
 ## Where the device lives
 

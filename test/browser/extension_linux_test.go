@@ -345,6 +345,14 @@ func (s *surfer) changeAPassword() {
 		s.Fatalf("it made %q", made)
 	}
 	s.laptopGets("generated/http/bank.test", made)
+
+	// The site loads its form again, and the draft goes back where it was.
+	s.visit(bank + "/change")
+	s.openChooser("old")
+	s.leaveChooserBy("Fill in ann")
+	s.openChooser("old")
+	s.leaveChooserBy("Fill in generated/")
+	s.has("first secret," + made + "," + made)
 	s.tap("send")
 	s.acceptTheOffer()
 	s.press("Update ann")

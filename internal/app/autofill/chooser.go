@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/app/page/origin"
 	"keystead.example/keystead/internal/app/passgen"
@@ -17,6 +18,9 @@ import (
 // GeneratedFolder takes each password that is made for a site, before the site can have it. So none is lost if the owner
 // misses the offer to save it, or the browser is stopped first.
 const GeneratedFolder = "generated"
+
+// draftRule keeps a password that the site may have refused from git, and from any form until the owner chooses it.
+const draftRule = site.OnRequest + " " + site.FormsOnly
 
 // leastLength is the shortest password that a page's field can ask for.
 const leastLength = 8
@@ -87,9 +91,9 @@ func (c Chooser) List(f Form) (out Choices, err error) {
 		}
 		password := o.Fields["password"]
 		saved := password != "" && password == f.Password && o.Doubt == ""
-		out.List = append(out.List, Choice{o.UUID, o.Record.Path, o.Login(), o.Doubt, o.Side, password != "", o.Code(time.Now()) != "", saved, o.isDraft(), o.IsSibling()})
+		out.List = append(out.List, Choice{o.UUID, o.Record.Path, o.Login(), o.Doubt, o.Side, password != "", o.Code(time.Now()) != "", saved, isDraft(o.Record), o.IsSibling()})
 	}
-	out.MayLack = err == nil && !slices.ContainsFunc(out.List, func(c Choice) bool { return !c.Sibling }) && MayLack(c.Ctx, c.Vault)
+	out.MayLack = err == nil && !slices.ContainsFunc(out.List, func(c Choice) bool { return !c.Sibling && !c.Draft }) && MayLack(c.Ctx, c.Vault)
 	return out, err
 }
 
@@ -121,20 +125,20 @@ func (c Chooser) Generate(f Form) (string, error) {
 		length = min(length, f.Longest)
 	}
 	password, err := passgen.Password(passgen.Options{Length: length})
-	typed := Typed{f.Address, f.Login, password, GeneratedFolder}
+	typed := Typed{Address: f.Address, Login: f.Login, Password: password, Folder: GeneratedFolder, rule: draftRule}
 	if err = cmp.Or(err, typed.Check()); err != nil {
 		return "", err
 	}
 	return password, typed.Save(c.Ctx, c.Vault)
 }
 
-func (o Offer) isDraft() bool {
-	for name := range o.Record.Fields {
-		if name != "url" && name != "username" && name != "password" {
+func isDraft(r keystead.Record) bool {
+	for name := range r.Fields {
+		if name != "url" && name != "username" && name != "password" && name != site.FieldRule {
 			return false
 		}
 	}
-	return strings.HasPrefix(o.Record.Path, GeneratedFolder+"/") && o.Doubt == "" && len(o.Record.Attachments) == 0
+	return strings.HasPrefix(r.Path, GeneratedFolder+"/") && r.Fields[site.FieldRule] == draftRule && len(r.Conflicts)+len(r.Attachments) == 0
 }
 
 // Save puts what was typed in the choice's record, or with no choice in a new one. Its draft then goes to the trash.
@@ -147,7 +151,7 @@ func (c Chooser) Save(f Form) (ops.None, error) {
 }
 
 func (c Chooser) save(f Form) error {
-	typed := Typed{f.Address, f.Login, f.Password, DefaultFolder}
+	typed := Typed{Address: f.Address, Login: f.Login, Password: f.Password, Folder: DefaultFolder}
 	if err := typed.Check(); err != nil {
 		return err
 	} else if f.Choice == nil {
@@ -165,9 +169,9 @@ func (c Chooser) save(f Form) error {
 func (c Chooser) dropDrafts(f Form) {
 	offers, _ := c.offers(f)
 	same := slices.DeleteFunc(offers, func(o Offer) bool { return o.Fields["password"] != f.Password || o.Doubt != "" })
-	kept := slices.ContainsFunc(same, func(o Offer) bool { return !o.isDraft() })
+	kept := slices.ContainsFunc(same, func(o Offer) bool { return !isDraft(o.Record) })
 	for _, o := range same {
-		if kept && o.isDraft() {
+		if kept && isDraft(o.Record) {
 			_, _ = ops.DeleteVersion.Call(c.Ctx, c.Vault, o.Record.Version)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/labhook"
+	"keystead.example/keystead/internal/vault/site"
 )
 
 // The native host's tests cover the conflicts and updates that the two share.
@@ -169,5 +170,27 @@ func TestASiblingsLoginIsMarkedAndCannotBeUpdated(t *testing.T) {
 	must(r.Save(f))
 	if got := r.only(f); got.Sibling || !got.Saved || must(r.vault.Get("Shop")).Fields["password"] != "old" {
 		t.Errorf("after a save the choice is %+v", got)
+	}
+}
+
+func TestADraftIsNeverTakenForTheLogin(t *testing.T) {
+	r := newRig(t)
+	r.put("Shop", "url", "www.shop.example", "username", "ann", "password", "a sibling's")
+	for address, login := range map[string]string{"https://www.bank.example": "Bank", "https://shop.example": "Shop"} {
+		f := Form{Address: address, Login: "ann"}
+		must(r.Generate(f))
+		if list := must(r.List(f)).List; len(list) != 2 || list[0].Path != login || !list[1].Draft {
+			t.Errorf("%s is offered %+v", address, list)
+		}
+		for _, record := range must(r.vault.HTTPLogins(address)) {
+			if record.Path != login {
+				t.Errorf("git would get %s", record.Path)
+			}
+		}
+		for _, record := range must(r.vault.Logins(address)) {
+			if record.Path != login && !site.RulesOf(record.Fields).Says(site.OnRequest) {
+				t.Errorf("an app would fill in %s unasked", record.Path)
+			}
+		}
 	}
 }

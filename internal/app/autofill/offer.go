@@ -37,18 +37,27 @@ func (p Place) logins(ctx context.Context, vault ops.Caller) ([]keystead.Record,
 }
 
 // Offers returns the ways to fill in a page. A form that has none of its own is offered its sibling hosts', each with a doubt.
+// Drafts come last, and do not count as its own.
 func (p Place) Offers(ctx context.Context, vault ops.Caller) ([]Offer, error) {
 	records, err := p.logins(ctx, vault)
-	if records = slices.DeleteFunc(records, isOnlyPasskey); err == nil && len(records) == 0 && !p.HTTPAuth {
-		records, err = ops.SiblingLogins.Peek(ctx, vault, p.Address)
+	records = slices.DeleteFunc(records, isOnlyPasskey)
+	if err == nil && !p.HTTPAuth && !slices.ContainsFunc(records, func(r keystead.Record) bool { return !isDraft(r) }) {
+		var siblings []keystead.Record
+		siblings, err = ops.SiblingLogins.Peek(ctx, vault, p.Address)
+		records = append(slices.DeleteFunc(siblings, isOnlyPasskey), records...)
 	}
 	if err != nil {
 		return nil, err
 	}
-	var offers []Offer
-	for _, r := range slices.DeleteFunc(records, isOnlyPasskey) {
-		offers = append(offers, OffersOf(r)...)
+	var offers, drafts []Offer
+	for _, r := range records {
+		if isDraft(r) {
+			drafts = append(drafts, OffersOf(r)...)
+		} else {
+			offers = append(offers, OffersOf(r)...)
+		}
 	}
+	offers = append(offers, drafts...)
 	// KeePassXC-Browser can fill in, unasked, the UUID that was last chosen in the tab. A click at one host must not count at another.
 	page, _ := site.Parse(p.Address)
 	for i, o := range offers {

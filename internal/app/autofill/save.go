@@ -44,6 +44,8 @@ type Typed struct {
 	Address, Login, Password string
 	// Folder takes it, if it becomes a new record.
 	Folder string
+	// rule is that record's rule for filling, if any.
+	rule string
 }
 
 // Check refuses what must not be saved. Call it before Save or Update.
@@ -182,6 +184,9 @@ func (t Typed) creation(ctx context.Context, vault ops.Caller) ([]keystead.Chang
 	set := map[string]string{"url": page.String(), "password": t.Password}
 	if t.Login != "" {
 		set["username"] = t.Login
+	}
+	if t.rule != "" {
+		set[site.FieldRule] = t.rule
 	}
 	parts := []string{t.Folder, page.Folder(), PathPart(t.Login)}
 	first := strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "" }), "/")

@@ -11,12 +11,13 @@ const siteOf = (address) => named(new URL(address).origin.replace("https://", ""
 export const card = (...body) => h("section", "card stack", body);
 
 /** @param {string} verb @param {Choice} choice @param {() => unknown} work */
-const option = (verb, { login, path, doubt, side }, work) =>
+const option = (verb, { login, path, doubt, side, draft }, work) =>
   button(
     [
       h("strong", {}, verb, named(login || path)),
       " ",
       doubt && badge("warning", doubt),
+      draft && badge("warning", "new password"),
       h("span", "hint", named(path), side && [" · ", named(side)]),
     ],
     work,
@@ -29,7 +30,8 @@ export function fillCard({ wants, within, fill: give }, { list, may_lack, left_o
   /** A frame gets only what its form has a field for. @param {Choice} choice @param {boolean} codeOnly */
   async function choose(choice, codeOnly) {
     const { login, password, code } = await call("site-fill", { address, choice });
-    await give(codeOnly ? { code } : { login: wants.login ? login : "", password: wants.password ? password : "" });
+    // A draft goes where a new password does, and still needs saving.
+    await give(codeOnly ? { code } : { login: wants.login ? login : "", [choice.draft ? "generated" : "password"]: wants.password ? password : "" });
     await done();
   }
   async function generate() {
