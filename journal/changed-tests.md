@@ -1369,3 +1369,8 @@ These follow [new wording](fewer-words.md), and have had no second reader. No ex
 ## A month's ration
 
 `TestOneAddressCannotUseUpAPublicServersMonth` was expected to fail on any server with no token. It now wants [the ration](bugs/one-address-uses-up-a-month-or-a-small-disk.md) on a server of a published list, and none on a household's, where it had stalled plain use. That is narrower. It has had no second reader.
+
+## Two more backups that must open no deposit
+
+The transcripts `unapproved_offline` and `check_local_only_and_behind` need a recovered device that cannot open its peers' deposits, and failed once a backup had its writer's key.
+Their backups are now written by a copy with new keys, of which no device has heard. No assertion changed. It has had no second reader.
