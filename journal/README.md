@@ -7,7 +7,7 @@ To understand today's design, start with these:
 
 - **What no device guesses:** [erasing by agreement](erasing-by-agreement.md), [exact cuts](exact-cuts.md), [the paper key's list](the-roll.md) and [the version gate](version-gate.md).
 - **Why a lie shows:** [fork consistency](fork-consistency.md), and [when `sync` may succeed](what-sync-claims.md).
-- **Speed and scale:** [datagrams](datagrams.md), [a crowd](crowd.md), [measuring the link](measuring-the-link.md) and [the whole storm](storm-on-a-network.md).
+- **Speed and scale:** [datagrams](datagrams.md), [a crowd](crowd.md), [measuring the link](measuring-the-link.md) and [the whole storm](where-the-storms-time-goes.md).
 - **The code's shape:** [the move](the-move.md) and [the replica](replica.md).
 
 [bugs/](bugs/README.md) has a file for each bug, and an index of which are open.
@@ -39,6 +39,7 @@ To understand today's design, start with these:
 | | [the-roll](the-roll.md) | the paper key signs the list of members |
 | | [removal-bounds](removal-bounds.md) ‡ | when a removed device's edit applies |
 | | [hand-over](hand-over.md) | what a folder brings when it is paired again |
+| | [retiring](retiring.md) | a device that leaves by itself, and renaming one |
 | | [new-paper-key](new-paper-key.md) | replacing the paper key by a move to a new vault |
 | | [copies-and-locked-thieves](copies-and-locked-thieves.md), [running-copies](running-copies.md) | restored, copied and stolen devices |
 | | [beyond-peers](beyond-peers.md) | suspended devices, long sleepers, and copies with no peer |
@@ -57,6 +58,7 @@ To understand today's design, start with these:
 | | [far-mailboxes](far-mailboxes.md) | meeting beyond the first twelve mailboxes |
 | | [short-visits](short-visits.md), [unit-costs](unit-costs.md) | the round trips and bytes of a `sync`, and the processor time of each operation |
 | | [losing-the-relays](losing-the-relays.md) | edits while every relay is down or lying |
+| | [bad-days](bad-days.md) | edits and wakes while many servers are dead |
 | | [transfers](transfers.md) ‡ | backlogs and attachments on slow links |
 | | [measuring-the-link](measuring-the-link.md) | windows and turns by a link's rate and least round trip |
 | | [crowd](crowd.md) | input before timers, the muster, and what a return still costs |
@@ -66,6 +68,8 @@ To understand today's design, start with these:
 | | [compressing-bulk](compressing-bulk.md) | what may enter a compressor |
 | | [a-start-with-many-edits](a-start-with-many-edits.md) | why 1,000 missed edits are no quicker |
 | | [one-keeper](one-keeper.md) | one device leaves an absent peer's backlog, and the others add to it |
+| | [a-promise-has-room](a-promise-has-room.md) | why what is called left is not pushed out by the quota |
+| | [what-an-absent-device-costs](what-an-absent-device-costs.md) | the bytes that a lost device still takes |
 | | [less-for-each-return](less-for-each-return.md) | quiet word, and what a return still costs a mailbox |
 | | [floors](floors.md) ‡ | costs that we took for floors; **overturned** by crowd and datagrams |
 | | [jams](jams.md) ‡ | where a slow link's bytes went, and why an act now crosses it once |
@@ -90,6 +94,8 @@ To understand today's design, start with these:
 | | [the-server-list](the-server-list.md) | the list's version 3: weights, vouching, anchors and differences. It is not built |
 | | [one-port](one-port.md) | relay, mailbox and browsers on one port; certificates, proxies and small hosts |
 | | [the-keeper](the-keeper.md) | a pool that keeps itself: registration, probes, and telling a server's fault from the keeper's |
+| | [a-mailbox-in-batches](a-mailbox-in-batches.md) | fewer system calls and commits for each datagram |
+| | [what-a-mailbox-sheds](what-a-mailbox-sheds.md) | which work an overloaded mailbox drops first |
 | | [a-server-at-home](a-server-at-home.md) | a daemon that runs its vault's own server |
 | | [relay-event-loop](relay-event-loop.md) | goroutines or epoll |
 | | [mailbox-store](mailbox-store.md), [mailbox-tail](mailbox-tail.md), [mailbox-signatures](mailbox-signatures.md) | the mailbox's commit, compaction and signing |
@@ -124,10 +130,15 @@ To understand today's design, start with these:
 | | [page](page.md) | the local page |
 | | [page-on-a-phone](page-on-a-phone.md) | its layout for a thumb, kinds of record, and Back |
 | | [the-web-app](the-web-app.md) | a device in a browser, and who serves its code |
+| | [the-web-apps-speed](the-web-apps-speed.md) | what made it smaller and quicker, and what did not |
+| | [the-extension](the-extension.md) | filling logins from a device inside the browser |
+| | [backups-that-happen](backups-that-happen.md) | rotating backups, and restarting a daemon |
+| | [fewer-words](fewer-words.md) | a short help, and one verdict |
 | | [autofill-copy](autofill-copy.md) | a KDBX file for a phone's app that fills |
 | | [the-page-in-two-browsers](the-page-in-two-browsers.md) | testing the page in Chromium too |
 | | [browser](browser.md), [site-matching](site-matching.md) | filling in a browser, and which site gets a login |
 | | [passkeys](passkeys.md) | signing in without a password, through the browser's host |
+| | [credential-exchange](credential-exchange.md) | importing what phones export |
 | | [first-hour](first-hour.md) | what tripped a model that began from the README |
 | | [audit](audit.md), [desktop](desktop.md) | which passwords to change, and CSV; the user service, notifications and the SSH agent |
 | | [import-export](import-export.md) | other password managers' files |
@@ -142,6 +153,8 @@ To understand today's design, start with these:
 | | [light-devices](light-devices.md), [full-size-runs](full-size-runs.md) | the events at production size, and every large run with datagrams |
 | | [the-storm-rig](the-storm-rig.md) | light devices that behave as real ones, and one mailbox's knee |
 | | [the-link-benchmark](the-link-benchmark.md) | a phone behind real TCP, with realistic records and git |
+| | [a-survey-of-the-commands](a-survey-of-the-commands.md) | each command timed at small and large sizes |
+| | [where-the-storms-time-goes](where-the-storms-time-goes.md) | the whole event on 500 machines: phases, waits and the long tail |
 | | [storm-on-a-network](storm-on-a-network.md) | 600,000 devices, and 20,000 real ones, on many machines |
 | | [which-forgeries-arrive](which-forgeries-arrive.md) | owing a log entry for each forgery that a device takes |
 | | [final-seeds](final-seeds.md), [final-checks](final-checks.md) | the seeds, cases, power cuts and fuzzers of 0.6.0 |

@@ -15,26 +15,20 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [What a thief wrote after an unreadable edit stays on disk, though it is purged](S3-edits-after-a-rubbish-key-stay-on-disk.md)
 - [Beside a hung mailbox, `sync` ended before it met a stranger](W2-a-short-sync-never-meets-a-stranger.md)
 - [A program started by `run` no longer ignores the signals that its caller ignored](W8-run-resets-ignored-signals.md)
-- [A check-in drops a left edit before it is uploaded again](a-check-in-drops-a-left-edit.md)
 - [A crowd is still late when most servers die, and collapses on a starved host](a-crowd-is-late-or-collapses.md)
 - [A notice that a mailbox drops is not made up until the next round](a-dropped-notice-waits-for-the-next-round.md)
-- [A host that was paired again leaves its browsers](a-host-that-was-paired-again-leaves-its-browsers.md)
 - [A removed device's late edit can still apply, and is then in doubt](a-late-edit-can-still-apply.md)
+- [What a lost device had left is never read once it is removed](a-lost-devices-left-edit-is-never-read.md)
 - [Damage to both copies of an act or a seal cost more than was in them](a-lost-sector-can-cost-a-sole-device-more.md)
 - [After some 60 renewals, a newcomer is not told that it is suspended](a-newcomer-beyond-the-welcome-is-not-told.md)
-- [A restored folder that is removed and paired again does not read its old slot](a-rejoined-folder-does-not-read-its-old-slot.md)
-- [A shed dial makes an edit late](a-shed-dial-makes-an-edit-late.md)
+- [A request to retire that a restore brings back is answered](a-restored-request-to-retire-is-answered.md)
 - [A removed device under new keys can fail a newcomer's `sync` for a week](a-thief-poses-as-a-stranger.md)
 - [A thief can use up a vault's identities](a-thief-uses-up-the-identities.md)
 - [A disk that goes back to 0.7.0 writes over what 0.8.0 had left in its slot](an-earlier-release-overwrites-a-left-edit.md)
-- [A thief's word in an earlier store passes a stranger's slot off as the folder's own](an-earlier-store-claims-anothers-link-key.md)
 - [An edit can expire early behind a large backlog](an-edit-expires-early-behind-a-large-backlog.md)
-- [An edit takes up to two hours if only the outer mailboxes deliver](an-edit-is-late-through-the-outer-mailboxes.md)
-- [An edit waits if its reader removes the keeper](an-edit-waits-if-its-reader-removes-the-keeper.md)
-- [A device can be cut off when its only servers were offered under keys that are renewed](an-ended-offer-can-strand-a-device.md)
+- [An edit takes minutes if only the outer mailboxes deliver](an-edit-is-late-through-the-outer-mailboxes.md)
 - [An idle device spends more than its budget while a peer is away](idle-budget-is-missed-while-a-peer-is-away.md)
-- [Left edits are missing, with the doubt `no-key`, after both devices are put back](left-edits-stay-without-a-key-after-restores.md)
-- [One address can use up a month's traffic, and could fill a small disk](one-address-uses-up-a-month-or-a-small-disk.md)
+- [One client can spend what all gateways together may add to a mailbox](one-client-spends-what-all-gateways-may-add.md)
 - [Rare scripts that the model rejects](rare-scripts-that-the-model-rejects.md)
 - [Rare failures of the simulator that have no holes](remainders-from-long-sweeps.md)
 - [What fixed bugs have left](remainders-of-fixed-bugs.md)
@@ -63,6 +57,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [After `purge --history`, an import cannot tell a purged password from a new one](an-import-cannot-tell-a-purged-password-from-a-new-one.md)
 - [A passkey from KeePassXC before 2.7.12 signed in with a changed backup flag](an-imported-passkey-changes-its-backup-flag.md)
 - [Edits far below a cut whose tip is lost are held, though the remover had them](edits-far-below-a-lost-cut-are-held.md)
+- [Left edits are missing, with the doubt `no-key`, after both devices are put back](left-edits-stay-without-a-key-after-restores.md)
 - [New keys with no sync suspend the devices that a disk has forgotten](new-keys-with-no-sync-suspend-forgotten-devices.md)
 - [Three or more restores can pass for a copy](restores-alone-can-pass-for-a-copy.md)
 
@@ -472,6 +467,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [A browser's update missed a record that had been merged with its twin](a-browser-update-misses-a-merged-record.md)
 - [A busier device's edits pass for the newest](a-busier-devices-edits-pass-for-the-newest.md)
 - [A cancelled `ReceivePush` returns before it has let go of the folder](a-cancelled-wake-keeps-the-folder.md)
+- [A check-in drops a left edit before it is uploaded again](a-check-in-drops-a-left-edit.md)
 - [A checkpoint changes whether undo deletes a record again](a-checkpoint-changes-whether-undo-deletes-again.md)
 - [A checkpoint put an accepted value back in conflict](a-checkpoint-revives-an-accepted-value.md)
 - [A site that was cleared during a save stalled the vault for a minute, or left every later call in doubt](a-cleared-site-stalls-a-save-for-a-minute.md)
@@ -480,6 +476,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [A copied value outlived a purge that saw its original](a-copied-value-outlives-a-purge-that-saw-its-original.md)
 - [`sync` exited 0 while a copy's edits were known to be on their way](a-copy-hides-what-the-other-has-stated.md)
 - [A copy of a running folder lacked its last saves, and said nothing](a-copy-of-a-running-folder-lacks-saves.md)
+- [A copy rotates the backups of its original](a-copy-rotates-its-originals-backups.md)
 - [After `forks ack`, a copy's new edit can raise no alarm](a-copy-writes-unnoticed-after-an-ack.md)
 - [A clock that was put right gave a server a new month's allowance](a-corrected-clock-renews-the-cap.md)
 - [A crossed restore could list an old password first](a-crossed-restore-lists-an-old-password-first.md)
@@ -515,6 +512,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [A held acceptance does not stand for its original](a-held-acceptance-does-not-stand-for-its-original.md)
 - [A held attachment had to be chosen blind](a-held-attachment-is-chosen-blind.md)
 - [A held rename cast no doubt](a-held-rename-casts-no-doubt.md)
+- [A host that was paired again leaves its browsers](a-host-that-was-paired-again-leaves-its-browsers.md)
 - [A hung push service keeps `sync` 3 s past its timeout](a-hung-push-service-prolongs-sync.md)
 - [A killed `join` changed the settings of a folder that was paired already](a-killed-join-changes-a-paired-folders-settings.md)
 - [A `join` that was killed forgot its network flags](a-killed-join-forgets-its-network-flags.md)
@@ -548,6 +546,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [A move makes the purge of a thief whom nobody removed final](a-move-makes-an-unremoved-thiefs-purge-final.md)
 - [A move scrambled a history with a wrong date](a-move-scrambles-a-history-with-a-wrong-date.md)
 - [A move that could not tell the other devices said nothing](a-move-that-told-nobody-says-nothing.md)
+- [A new device trusts names that a thief has swapped](a-new-device-trusts-swapped-names.md)
 - [A new device undid the owner's older edits with the thief's](a-new-device-undid-the-owners-older-edits.md)
 - [A new paper key forgets which mailboxes have lied](a-new-paper-key-forgets-convictions.md)
 - [A change of passphrase deletes the vault that a move left, and does not say so](a-new-passphrase-deletes-the-vault-that-was-left.md)
@@ -579,6 +578,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [A recovery that names no signer took a thief's backup](a-recovery-with-no-signer-takes-any-backup.md)
 - [A device that was refilled kept a false doubt](a-refilled-device-keeps-a-false-doubt.md)
 - [At a very small quota, a deposit that was refused is sent again for ever](a-refused-deposit-is-sent-again-for-ever.md)
+- [A restored folder that is removed and paired again does not read its old slot](a-rejoined-folder-does-not-read-its-old-slot.md)
 - [A finding's `remedy` is not the step that its `next` names](a-remedy-is-not-the-next-step.md)
 - [A removal held its target's stranded edits](a-removal-held-its-targets-stranded-edits.md)
 - [A removal said nothing of what the thief had changed](a-removal-hid-what-the-thief-had-changed.md)
@@ -588,10 +588,12 @@ Each of these has the argument why no program could do better, a second reading 
 - [After crossed `servers set`, a renewal changed the list, and `sync` exited 0 without an edit](a-renewal-flips-crossed-lists.md)
 - [Renewing the device that serves its vault cut the others off](a-renewed-home-server-strands-its-devices.md)
 - [A synced password vanished if it was replaced, and its device then removed](a-replaced-held-value-is-listed-nowhere.md)
-- [A restore, a purge of the history and a move drop an old value](a-restore-a-purge-and-a-move-drop-a-value.md)
+- [A purge of the history and a move drop an old value](a-restore-a-purge-and-a-move-drop-a-value.md)
 - [A restored device writes over the edit that it had left in the mailboxes](a-restored-device-overwrites-its-left-edit.md)
 - [A restored device refused the owner's word](a-restored-device-refuses-the-owners-word.md)
+- [A restored device waits for the earlier keys of a folder that was paired again](a-restored-device-waits-for-keys-that-are-gone.md)
 - [`backup --force` and `export --force` destroy the only fuller file](a-restored-disk-replaces-a-fuller-file.md)
+- [A restored device retires, and nobody reads what it had left](a-restored-leaver-abandons-its-slot.md)
 - [After an outage, a device waited on dead mailboxes while others had its edit](a-return-waits-on-dead-mailboxes.md)
 - [`status` and `export` knew nothing of a rival record](a-rival-passes-status-and-export.md)
 - [After one bad bit was mended, a device accused an honest peer](a-salvage-accuses-an-honest-peer.md)
@@ -607,9 +609,11 @@ Each of these has the argument why no program could do better, a second reading 
 - [A second import leaves the dead password current, and brings back deleted logins](a-second-import-keeps-the-dead-password.md)
 - [A second move lost an attachment that it had only by name](a-second-move-tickets-an-attachment-it-never-had.md)
 - [After a second removal or a renewal, one bad mailbox cuts off an idle daemon](a-second-removal-strands-an-idle-daemon.md)
+- [A second undo drops one side of a conflict](a-second-undo-drops-one-side-of-a-conflict.md)
 - [A secret stayed on a page that nothing answered, even after Lock](a-secret-stays-on-a-page-that-nothing-answers.md)
 - [A server list was taken unseen, with no way back](a-server-list-is-taken-unseen.md)
 - [A settled address withheld its own password](a-settled-address-withholds-later-passwords.md)
+- [A shed dial makes an edit late](a-shed-dial-makes-an-edit-late.md)
 - [A short backup that 0.6.0 had recovered left no doubt after the upgrade](a-short-backup-recovered-by-060-leaves-no-doubt.md)
 - [A short token in an address's path was shown](a-short-token-in-a-path-is-shown.md)
 - [A server's first address that accepts and stays silent costs a whole dial](a-silent-first-address-costs-a-whole-dial.md)
@@ -625,6 +629,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [A storm fills a mailbox with connections](a-storm-fills-a-mailbox-with-connections.md)
 - [A stray key in the editor replaced a hidden value](a-stray-key-replaces-a-hidden-value.md)
 - [A suspended device's recovery holds its earlier edits](a-suspended-devices-recovery-holds-its-edits.md)
+- [A sync failed after a mailbox had moved, though it had read that mailbox](a-sync-fails-after-a-mailbox-has-moved.md)
 - [A sync straight after a purge can end before the snapshot is deposited](a-sync-leaves-a-purges-snapshot-behind.md)
 - [`TestEveryCarrierDeliversBeforeClose` failed on a busy machine](a-test-of-closing-timed-the-machine.md)
 - [A test of connections waited for a standby that was put off](a-test-of-connections-waited-for-standby.md)
@@ -635,6 +640,8 @@ Each of these has the argument why no program could do better, a second reading 
 - [After `undo --paper`, `history` credited every value to the device that ran it](a-value-that-comes-back-loses-its-writer.md)
 - [A void reserve came back with an acceptance or a move](a-void-reserve-comes-back.md)
 - [A removal took peers back to dead servers, in silence](a-voided-list-strands-peers.md)
+- [A volunteer can send devices to a private address](a-volunteer-can-send-devices-to-a-private-address.md)
+- [A wake waited for six dials to fail](a-wake-waits-for-six-dials-to-fail.md)
 - [One wrong length kept a salvage from saying that nothing was missing](a-wrong-key-length-adds-a-note.md)
 - [A wrong length of a spare's key made stray entries](a-wrong-key-length-made-stray-spares.md)
 - [Accepting a held password erased the one before it](accepting-a-held-password-erases-the-one-before.md)
@@ -645,13 +652,18 @@ Each of these has the argument why no program could do better, a second reading 
 - [An accepted purge spares accepted values that it saw](an-accepted-purge-spares-accepted-values-that-it-saw.md)
 - [An accepted reserve passes for a new edit](an-accepted-reserve-passes-for-a-new-edit.md)
 - [An accepted value was put down to the device that accepted it](an-accepted-value-is-put-down-to-the-acceptor.md)
+- [An answered call was timed as a slow peer](an-answered-call-is-timed-as-a-slow-peer.md)
 - [A sync left an attachment in one mailbox only](an-attachment-is-left-in-one-mailbox.md)
 - [An awaited attachment was called not found](an-awaited-attachment-is-called-not-found.md)
 - [A follower's purge is dropped if the new vault has never had the record](an-earlier-followers-purge-is-dropped.md)
+- [A thief's word in an earlier store passed a stranger's slot off as the folder's own](an-earlier-store-claims-anothers-link-key.md)
 - [A thief's word in an earlier store hid a sleeper's slot](an-earlier-store-hides-a-sleepers-slot.md)
+- [An edit waited if its reader removed the keeper](an-edit-waits-if-its-reader-removes-the-keeper.md)
+- [A device can be cut off when its only servers were offered under keys that are renewed](an-ended-offer-can-strand-a-device.md)
 - [An ended passphrase opened the damaged files](an-ended-passphrase-opened-the-damaged-files.md)
 - [An unlock key that has been ended still opens the vault that a move left](an-ended-unlock-key-opens-the-vault-that-was-left.md)
 - [An expired deposit passed for word of its author](an-expired-deposit-passes-for-word-of-its-author.md)
+- [An heir signs for what has rotted](an-heir-signs-for-what-has-rotted.md)
 - [An idle server shed a lone dial](an-idle-server-sheds-a-lone-dial.md)
 - [An imported login is filled in where the old product would not fill it](an-import-fills-where-the-owner-said-never.md)
 - [An import on a device that has not synced brings a purged login back](an-import-made-apart-revives-a-deleted-login.md)
@@ -667,6 +679,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [Word of an old renewal gave a silent device three fresh days](an-old-renewal-ends-stale.md)
 - [An old slot in an outer mailbox let `sync` exit 0 with an old password](an-old-slot-in-an-outer-mailbox-speaks-for-a-peer.md)
 - [`both` overwrote an operator's list, and `list` commands replaced a link](an-operators-list-is-replaced.md)
+- [Without UDP, the end of an outage went unnoticed for seconds](an-outage-ends-unnoticed-on-tcp.md)
 - [An unreadable block refused the vault](an-unreadable-block-refused-the-vault.md)
 - [A purge that a checkpoint does not tell of was listed under its author](an-untold-purge-is-listed-under-another-device.md)
 - [An upgrade from 0.4.0 or 0.5.0 brings back a purged record's values as held](an-upgrade-brings-back-a-purged-record.md)
@@ -710,6 +723,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [Discarding a held copy purged its original](discarding-a-held-copy-purged-its-original.md)
 - [After new keys, `doctor` fails for servers that the vault has left](doctor-fails-for-retired-servers-after-new-keys.md)
 - [`doctor` passed a device whose `sync` failed](doctor-passes-a-device-that-cannot-sync.md)
+- [The vault's doubts are out of date after a first read](doubts-after-a-first-read-are-stale.md)
 - [Edits were held after a restore and a renewal](edits-are-held-after-a-restore-and-a-renewal.md)
 - [Edits are pushed only to silent relays](edits-are-pushed-only-to-silent-relays.md)
 - [Edits waited for timeouts while the relays were down or lying](edits-wait-for-paths-that-are-gone.md)
@@ -717,6 +731,11 @@ Each of these has the argument why no program could do better, a second reading 
 - [`export` leaves out a held value that was replaced, with no warning](export-omits-a-replaced-held-value.md)
 - [An export omitted old values that the history lists](export-omits-old-values-that-history-lists.md)
 - [Exports altered one-time codes in silence](exports-alter-one-time-codes-in-silence.md)
+- [A generated password that was never used passes for the login](extension-draft-passes-for-the-login.md)
+- [A later form replaces the login that waits to be saved](extension-drops-a-login-for-a-pin.md)
+- [The extension offers one account's new password only to another](extension-offers-the-wrong-account.md)
+- [The extension offers to save a site's scrambled copy of a password](extension-saves-a-scrambled-password.md)
+- [The extension takes the last masked field for the new password](extension-takes-the-wrong-field.md)
 - [A failed flush of the tail, and a later power cut, lost the vault](failed-tail-flush-then-power-cut.md)
 - [A mailbox's false notices went unlogged if its next answer was forged too](false-notices-go-unlogged-beside-a-forged-answer.md)
 - [`--force` wrote over the store](force-writes-over-the-vault.md)
@@ -761,10 +780,12 @@ Each of these has the argument why no program could do better, a second reading 
 - [A new machine whose sponsor is removed doubted a sleeping peer](new-machines-doubt-a-sleeper.md)
 - [A new server list ended the reading of old keys' slots](new-servers-end-the-reading-of-old-keys-slots.md)
 - [Two devices that share only a standby relay never agree](nobody-calls-on-a-standby-relay.md)
+- [One address can use up a month's traffic, and could fill a small disk](one-address-uses-up-a-month-or-a-small-disk.md)
 - [One bad bit refused the whole vault](one-bad-bit-refuses-the-vault.md)
 - [One file imported on two devices can show an old password, and exports its history twice](one-file-imported-on-two-devices.md)
 - [One lost act cost a folder, or its peer](one-lost-act-cost-a-folder.md)
 - [One lost file in Chromium's profile kept the vault from opening, or from syncing](one-lost-file-of-chromium-locks-the-vault.md)
+- [One network can keep volunteers from registering](one-network-keeps-volunteers-from-registering.md)
 - [Once any peer had answered, `sync` needed no mailbox](one-peers-answer-excuses-unread-mailboxes.md)
 - [A server on one port helped with no hole punching, and failed `list probe`](one-port-punches-no-holes.md)
 - [One purged history blocked the undo of a whole folder](one-purged-history-blocks-the-undo-of-a-folder.md)
@@ -793,6 +814,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [A renewal while the peer is away ends a restored device's doubt](renew-with-a-peer-away-ends-the-doubt.md)
 - [Restart did nothing on a first visit](restart-did-nothing-on-a-first-visit.md)
 - [`restore` says that a record is not in the trash, once its path is used again](restore-misses-a-record-whose-path-is-used-again.md)
+- [Retiring erases the last copy of a purged attachment](retiring-erases-a-purged-attachment.md)
 - [A revoked token went on working](revoked-token-goes-on-working.md)
 - [A device erased without looking for rot in its attachments](rot-in-an-attachment-is-not-looked-for.md)
 - [`run` gave a name and a password from two versions](run-mixes-two-versions.md)
@@ -803,7 +825,9 @@ Each of these has the argument why no program could do better, a second reading 
 - [`servers set` took an empty list unasked](servers-set-takes-an-empty-list.md)
 - [A mailbox hung at its first write, ran out of files, or emptied a later store; a fetch leaked its socket](servers-start-and-descriptors.md)
 - [A settled address got the other site's one-time code and PIN](settled-address-gets-the-other-sites-values.md)
+- [Seven causes of rejected scripts, each a line or two](seven-causes-of-rejected-scripts.md)
 - [Short backups passed for whole ones](short-backups-pass-for-whole.md)
+- [Strangers who fall silent delay every retirement](silent-strangers-delay-every-retirement.md)
 - [Six dead mailboxes cut a vault off for two minutes](six-dead-mailboxes-cut-a-vault-off-for-minutes.md)
 - [An export without an attachment replaced one that had it](skip-missing-replaces-a-whole-export.md)
 - [Slow servers keep a transfer from a relay that is prompt again](slow-liars-keep-a-transfer.md)
@@ -859,6 +883,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [A pasted one-time-code key gave wrong codes](totp-misreads-a-pasted-key.md)
 - [Two upgraded devices that took turns each told the owner to upgrade the other](turns-stay-local-only-after-an-upgrade.md)
 - [Two logins of one path share their fields, if their addresses are in different fields](twins-with-no-address-in-conflict-share-fields.md)
+- [Two dead gateways left a device deaf for 26 s](two-dead-gateways-deafen-a-device.md)
 - [Two mailboxes hand each other the turn for attachments](two-mailboxes-hand-each-other-the-turn.md)
 - [One site was offered another's password](two-sites-logins-merge.md)
 - [Two clocks that are equally slow delete the attic at once](two-slow-clocks-end-the-attic.md)
