@@ -53,7 +53,7 @@ The files are written by the test, after those sources. No real export was at ha
 
 ## The rules in full
 
-Each time a site makes or uses one, it waits up to two minutes for you, and **nothing pops up**. Run `keystead browser approve`, or answer under Review on [the page](../docs/use/page.md).
+Each time a site makes or uses one, it waits up to two minutes for you. Answer in its window, or run `keystead browser approve`, or answer under Review on [the page](../docs/use/page.md).
 Both name the site. If several passkeys fit, or one has a mark of doubt, the command lists them and needs `--passkey PATH`.
 A lock ends the wait, and so does a newer request from the same site. Nothing is signed if the record has changed meanwhile.
 

@@ -19,7 +19,7 @@ type vault struct {
 	client *daemon.Client
 }
 
-// actions are what an approved browser may ask for. Only a save puts off auto-lock.
+// actions are what an approved browser may ask for. A save puts off auto-lock, and so does a page that gets a login or a code.
 var actions = map[string]func(vault, call) (fields, error){
 	"get-logins":          vault.getLogins,
 	"get-totp":            vault.getCode,
@@ -59,7 +59,10 @@ func (v vault) getLogins(c call) (fields, error) {
 	for _, o := range offers {
 		c.session.given[o.UUID] = o.GivenTo(at)
 	}
-	return fields{"entries": entries, "count": len(entries)}, nil
+	if len(offers) > 0 && !offers[0].IsSibling() {
+		_, err = daemon.Filled.Peek(v.ctx, v.client, ops.None{})
+	}
+	return fields{"entries": entries, "count": len(entries)}, err
 }
 
 // getCode looks the page up again, since its record may have changed or left the site. A code that has become doubtful
@@ -75,7 +78,8 @@ func (v vault) getCode(c call) (fields, error) {
 	}
 	for _, o := range offers {
 		if o.Record.ID == g.ID && (o.Doubt == "" || o.UUID == c.UUID && !g.Sure) {
-			return fields{"totp": o.Code(time.Now())}, nil
+			_, err = daemon.Filled.Peek(v.ctx, v.client, ops.None{})
+			return fields{"totp": o.Code(time.Now())}, err
 		}
 	}
 	return nil, errNotGiven

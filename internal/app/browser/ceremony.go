@@ -114,7 +114,12 @@ func (y *ceremony) refuseOnceAllowed(what string, refusal error) error {
 
 func (y *ceremony) await(question daemon.Approval) (daemon.Consent, error) {
 	question.Kind, question.Name = PasskeyKind, requestName(PasskeyKind)
+	waits, answered := context.WithCancel(y.ctx)
+	if y.host.screen != nil {
+		go y.host.offerDecision(waits, question.Name)
+	}
 	consent, err := daemon.AwaitApproval.Peek(y.ctx, y.client, question)
+	answered()
 	if err == nil {
 		y.vault, err = y.host.enter(y.ctx, y.client, y.call)
 	}

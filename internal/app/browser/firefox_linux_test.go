@@ -57,7 +57,8 @@ func loginPage(w http.ResponseWriter, r *http.Request) {
 // owner runs the command.
 type owner struct {
 	*testing.T
-	env []string
+	env  []string
+	home string
 }
 
 func (o owner) command(args ...string) *exec.Cmd {
@@ -140,6 +141,16 @@ func (f extended) logIn(user, password string) {
 	webdriver.Until(f.T, func() error { return f.Is("document.title", "Welcome") })
 }
 
+// typist stands in for pinentry, and for a person who types the passphrase once the file "at the desk" is there.
+const typist = `#!/bin/sh
+[ -e "$HOME/at the desk" ] || exit 1
+echo OK
+while read -r command _; do
+	if [ "$command" = GETPIN ]; then echo 'D correct horse'; fi
+	echo OK
+done
+`
+
 // begin returns the owner of a vault with the bank's login, and a Firefox with some version of the extension.
 func begin(t *testing.T, install bool) (o owner, f extended, version string) {
 	extension := os.Getenv("KEYSTEAD_BROWSER_EXTENSION")
@@ -149,8 +160,9 @@ func begin(t *testing.T, install bool) (o owner, f extended, version string) {
 	home := t.TempDir()
 	passphrase := filepath.Join(home, "passphrase")
 	must(t, os.WriteFile(passphrase, []byte("correct horse"), 0o600))
-	browserEnv := []string{"PATH=" + os.Getenv("PATH"), "HOME=" + home}
-	o = owner{t, append([]string{"KEYSTEAD_DIR=" + filepath.Join(home, "ada's vault"), "KEYSTEAD_PASSPHRASE_FILE=" + passphrase, "KEYSTEAD_NETWORK=servers-only"}, browserEnv...)}
+	must(t, os.WriteFile(filepath.Join(home, "pinentry-x11"), []byte(typist), 0o700))
+	browserEnv := []string{"PATH=" + home + ":" + os.Getenv("PATH"), "HOME=" + home, "WAYLAND_DISPLAY=" + filepath.Join(home, "no screen")}
+	o = owner{t, append([]string{"KEYSTEAD_DIR=" + filepath.Join(home, "ada's vault"), "KEYSTEAD_PASSPHRASE_FILE=" + passphrase, "KEYSTEAD_NETWORK=servers-only"}, browserEnv...), home}
 	o.run("init", "--name", "laptop")
 	for field, value := range map[string]string{"url": "http://bank.test", "username": "ada", "password": password, "totp": totpKey} {
 		o.set("bank", field, value)
@@ -297,6 +309,23 @@ func TestTheRealExtensionInFirefox(t *testing.T) {
 
 	t.Log("unlock")
 	o.run("unlock")
+	f.fills(password)
+
+	t.Log("unlock by the popup's button")
+	o.run("lock")
+	must(t, os.WriteFile(filepath.Join(o.home, "at the desk"), nil, 0o600))
+	f.awaitStatus("s.databaseClosed")
+	f.Open(popup)
+	f.ClickUntil("reopen-database-button", func() error { return f.Is(ask("get_status")+".then(s => s.databaseClosed)", "false") })
+
+	t.Log("a sibling's login, only from the list")
+	o.set("shop", "url", "http://www.shop.test")
+	o.set("shop", "password", "of the shop")
+	f.Open("http://shop.test/")
+	f.ClickUntil("kpxc-username-icon", func() error { return f.Shows("[for www.shop.test]") })
+	must(t, f.Is("pass.value", ""))
+	f.ClickUntil("[for www.shop.test]", func() error { return f.Is("pass.value", "of the shop") })
+	f.Open("http://bank.test/after")
 	f.fills(password)
 
 	t.Log("revoke")

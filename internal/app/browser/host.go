@@ -26,6 +26,9 @@ type host struct {
 	approved Approved
 	stop     context.CancelCauseFunc
 
+	screen Screen        // nil if there is none
+	window chan struct{} // is full while one is open
+
 	// mu also orders the messages to the browser, so that no login follows the notice of a lock.
 	mu      sync.Mutex
 	out     io.Writer
@@ -35,6 +38,9 @@ type host struct {
 	exposed bool // tabs may hold logins
 
 	ceremonies []*ceremony
+	// unlocking lasts as long as the prompt to unlock.
+	unlocking context.Context
+	endUnlock context.CancelFunc
 }
 
 // session lasts from one swap of keys to the next.
@@ -55,14 +61,14 @@ type call struct {
 	unknown  error // why the extension's version could not be read for it, or nil
 }
 
-// Serve answers a browser until in or ctx ends. Family, such as "firefox", is for the owner to know it by.
+// Serve answers a browser until in or ctx ends. Family, such as "firefox", is for the owner to know it by. Screen may be nil.
 // It fails with daemon.ErrVersion once Keystead has been upgraded under it, so that the browser starts the new program.
-func Serve(ctx context.Context, cfg daemon.Config, family string, in io.Reader, out io.Writer) error {
+func Serve(ctx context.Context, cfg daemon.Config, family string, screen Screen, in io.Reader, out io.Writer) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	h := &host{
 		daemon: cfg, family: family, profile: firefoxProfile(), approved: Approved{cfg.Options.Dir}, stop: stop,
-		out: out, state: state{closed: errNoDaemon},
+		screen: screen, window: make(chan struct{}, 1), out: out, state: state{closed: errNoDaemon},
 	}
 	states, known, queue := make(chan state), make(chan struct{}), make(chan call, maxQueued)
 	var running sync.WaitGroup
@@ -71,6 +77,7 @@ func Serve(ctx context.Context, cfg daemon.Config, family string, in io.Reader, 
 	running.Go(func() { h.work(ctx, queue) })
 	go func() { stop(h.read(ctx, bufio.NewReader(in), known, queue)) }() // A read cannot be interrupted.
 	running.Wait()
+	h.window <- struct{}{} // so that no window outlasts its browser
 	if err := context.Cause(ctx); !errors.Is(err, io.EOF) && !errors.Is(err, context.Canceled) {
 		return err
 	}
@@ -87,6 +94,9 @@ func (h *host) read(ctx context.Context, in io.Reader, known <-chan struct{}, qu
 			return err
 		}
 		c, err := h.open(body)
+		if err == nil && c.envelope.TriggerUnlock == "true" {
+			h.offerUnlock(ctx)
+		}
 		switch action := c.envelope.Action; {
 		case err != nil:
 			h.reply(c, nil, err)

@@ -13,6 +13,7 @@ import (
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/daemon"
 	"keystead.example/keystead/internal/app/ops"
+	"keystead.example/keystead/internal/testrun"
 )
 
 const (
@@ -154,19 +155,32 @@ func TestALoginThatWasReadBeforeALockIsKeptBack(t *testing.T) {
 	}
 }
 
-func TestLookupsDoNotPutOffAutoLock(t *testing.T) {
+func TestLookupsThatFillNothingDoNotPutOffAutoLock(t *testing.T) {
 	t.Parallel()
+	r := newRig(t)
+	r.put("shop", set{"url": "www.shop.example", "password": "p"})
+	x := r.approved()
+	r.unlock(time.Second)
+	r.until("the vault locks", func() bool {
+		x.lookUp("https://shop.example")
+		x.ask("get-totp", fields{"uuid": "unknown"})
+		x.ask("get-database-groups", fields{})
+		return x.lookUp("https://unknown.example").ErrorCode == 1
+	})
+	x.notice("database-locked")
+}
+
+func TestFillingPutsOffAutoLock(t *testing.T) {
+	testrun.Long(t)
+	t.Parallel()
+	const autoLock = 5 * time.Second
 	r := newRig(t)
 	r.put("bank", bankLogin)
 	x := r.approved()
-	uuid := x.logins(bank)[0].UUID
-	r.unlock(time.Second)
-	r.until("the vault locks", func() bool {
-		x.lookUp("https://unknown.example")
-		x.ask("get-totp", fields{"uuid": uuid})
-		x.ask("get-database-groups", fields{})
-		return x.lookUp(bank).ErrorCode == 1
-	})
+	r.unlock(autoLock)
+	for end := time.Now().Add(autoLock + time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		x.logins(bank)
+	}
 	x.notice("database-locked")
 }
 

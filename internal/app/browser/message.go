@@ -81,6 +81,8 @@ type envelope struct {
 	Nonce     []byte `json:"nonce"`
 	Message   []byte `json:"message"`
 	PublicKey []byte `json:"publicKey"`
+	// TriggerUnlock is "true" if the owner has clicked, and not just a page has loaded.
+	TriggerUnlock string `json:"triggerUnlock"`
 }
 
 // maxLabel bounds the parts of an envelope that its reply repeats.

@@ -188,12 +188,13 @@ type extension struct {
 	ended            chan error
 	shared           [32]byte
 	key              []byte
+	triggerUnlock    string
 }
 
 // connect starts a host and swaps keys with it.
 func (r *rig) connect() *extension {
 	cfg := r.cfg
-	return r.connectTo(func(in io.Reader, out io.Writer) error { return Serve(r.ctx, cfg, "firefox", in, out) })
+	return r.connectTo(func(in io.Reader, out io.Writer) error { return Serve(r.ctx, cfg, "firefox", nil, in, out) })
 }
 
 func (r *rig) connectTo(serve func(io.Reader, io.Writer) error) *extension {
@@ -280,7 +281,7 @@ func (x *extension) post(action string, f fields) []byte {
 	x.ok(err)
 	nonce := append([]byte{0xff, 0xff}, random(22)...) // so that adding one carries
 	sealed := box.SealAfterPrecomputation(nil, plain, (*[24]byte)(nonce), &x.shared)
-	x.ok(writeMessage(x.in, fields{"action": action, "nonce": nonce, "message": sealed, "requestID": "r1"}))
+	x.ok(writeMessage(x.in, fields{"action": action, "nonce": nonce, "message": sealed, "requestID": "r1", "triggerUnlock": x.triggerUnlock}))
 	return plusOne(nonce)
 }
 

@@ -129,6 +129,9 @@ func (h *host) adopt(s state) (closed bool) {
 		h.endCeremonies(s.closed)
 		h.notify("database-locked")
 	case open && !wasOpen:
+		if h.endUnlock != nil {
+			h.endUnlock()
+		}
 		h.notify("database-unlocked")
 	}
 	return wasOpen && !open

@@ -18,6 +18,7 @@ import (
 	"keystead.example/keystead/internal/app/cli/system"
 	"keystead.example/keystead/internal/app/daemon"
 	"keystead.example/keystead/internal/app/ops"
+	"keystead.example/keystead/internal/app/pinentry"
 )
 
 // approvalPatience is how long a browser's host may take to note that it was approved.
@@ -53,7 +54,15 @@ func (a *app) hostBrowser(args []string) error {
 	if len(args) > 0 && strings.HasPrefix(args[0], "chrome-extension://") {
 		family = "chromium"
 	}
-	return browser.Serve(a.ctx, cfg, family, os.Stdin, os.Stdout)
+	var screen browser.Screen
+	if program, err := findPinentry(); err == nil {
+		screen = program
+	}
+	return browser.Serve(a.ctx, cfg, family, screen, os.Stdin, os.Stdout)
+}
+
+func findPinentry() (pinentry.Program, error) {
+	return pinentry.Find(system.Without(os.Environ(), console.EnvPassphraseFile))
 }
 
 // waitingBrowsers returns the requests of the browsers with these names, or of all.

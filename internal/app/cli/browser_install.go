@@ -56,6 +56,9 @@ func (a *app) browserInstallCmd() *cobra.Command {
 		}
 		console.Say("next: %sadd the KeePassXC-Browser extension, click Connect in its popup, and run `keystead browser approve`",
 			prose.When(needsDaemon, "start `keystead daemon --unlock`, "))
+		if _, err := findPinentry(); err != nil {
+			console.Say("For unlocking and passkeys %v. Until then, use a terminal or the page.", err)
+		}
 		console.Say("Take the extension from your browser's store: a version before %s, such as Debian 12's 1.8.4, can fill one site's login into another's form.", browser.LeastExtension)
 		return nil
 	})

@@ -156,7 +156,9 @@ func (a *app) configToStay(secrets string) (daemon.Config, error) {
 	if err := system.WipeFreedMemory(); err != nil {
 		console.Warn("%s may stay in memory after locking: %v", secrets, err)
 	}
-	return a.config()
+	cfg, err := a.config()
+	a.lockWhenAway(&cfg)
+	return cfg, err
 }
 
 // goOnline attaches for a command that uses the network.

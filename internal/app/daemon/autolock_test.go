@@ -75,3 +75,29 @@ func TestLockWaitsForARunningCallButNotForEver(t *testing.T) {
 	_, err := h.vault.Get("mail")
 	check(t, err, keystead.ErrLocked)
 }
+
+func TestFillingAlonePutsOffAutoLockForAWorkingDay(t *testing.T) {
+	cfg := newVault(t)
+	h := newHost(t, cfg)
+	check(t, h.keys.share(t.Context(), []byte("horse"), time.Hour), nil)
+	for _, c := range []struct {
+		sinceUse, sinceCall time.Duration
+		putsOff             bool
+	}{
+		{time.Minute, maxFilling - time.Hour, true},
+		{time.Minute, maxFilling, false},
+		{time.Hour, time.Hour, false}, // It is locked, though the timer has yet to fire.
+	} {
+		used := time.Now().Add(-c.sinceUse)
+		h.keys.mu.Lock()
+		h.keys.lastUse, h.keys.lastCall = used, time.Now().Add(-c.sinceCall)
+		h.keys.mu.Unlock()
+		_, err := Filled.Call(t.Context(), newClient(t, cfg, Brief, ""), ops.None{})
+		check(t, err, nil)
+		h.keys.mu.Lock()
+		if h.keys.lastUse.After(used) != c.putsOff {
+			t.Errorf("not so: %+v", c)
+		}
+		h.keys.mu.Unlock()
+	}
+}

@@ -74,7 +74,7 @@ func (k *keyring) use(h *hold, peek bool) (_ *hold, done func()) {
 	}
 	used := func() {
 		if !peek && k.openToAll() {
-			k.lastUse = time.Now()
+			k.lastUse, k.lastCall = time.Now(), time.Now()
 		}
 	}
 	h.running, h.waitsFrom = true, time.Time{}

@@ -20,6 +20,9 @@ const idleCheck = 30 * time.Second
 // lockGrace bounds how long the lock command waits for calls that are using the keys. One may be waiting for its input.
 const lockGrace = 3 * time.Second
 
+// maxFilling is how long filling alone can put off auto-lock: a working day. A page that reloads itself looks the same as its owner.
+const maxFilling = 8 * time.Hour
+
 // keyring decides who may read the vault, and keeps it locked when nobody may.
 //
 // The unlock command opens the vault to every session. A session that brings
@@ -39,7 +42,8 @@ type keyring struct {
 	shared    bool
 	idleLimit time.Duration // zero: never lock
 	lastUse   time.Time
-	era       string // new at the start, and at each lock
+	lastCall  time.Time // lastUse, but for filling
+	era       string    // new at the start, and at each lock
 	timer     *time.Timer
 	retired   bool
 }
@@ -81,7 +85,7 @@ func (k *keyring) settle(record func()) bool {
 // share opens the vault to every session until it has gone unused for idleLimit.
 func (k *keyring) share(ctx context.Context, passphrase []byte, idleLimit time.Duration) error {
 	err := k.unlock(ctx, passphrase, func() {
-		k.shared, k.idleLimit, k.lastUse = true, idleLimit, time.Now()
+		k.shared, k.idleLimit, k.lastUse, k.lastCall = true, idleLimit, time.Now(), time.Now()
 		k.arm()
 	})
 	if err == nil {
@@ -170,6 +174,14 @@ func (k *keyring) autoLock() {
 		}
 		k.arm()
 	})
+}
+
+func (k *keyring) filled() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.openToAll() && sleep.Since(k.lastCall) < maxFilling {
+		k.lastUse = time.Now()
+	}
 }
 
 func (k *keyring) openToAll() bool {

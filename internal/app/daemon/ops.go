@@ -53,6 +53,11 @@ var (
 		s.keys.lock()
 		return ops.None{}, nil
 	})
+	// Filled says that a page has been given a login, which puts off auto-lock for a limited time.
+	Filled = define("filled", ops.WorksLocked, func(_ context.Context, s *session, _ ops.None) (ops.None, error) {
+		s.keys.filled()
+		return ops.None{}, nil
+	})
 	// SetProxy changes the host's proxy setting.
 	SetProxy = define("set-proxy", ops.WorksLocked, func(_ context.Context, s *session, choice string) (ops.None, error) {
 		return ops.None{}, s.vault.SetProxy(choice)

@@ -29,6 +29,9 @@ type Config struct {
 // Local serves the page on a computer, to the one tab that first opens its address. It is a client of the daemon.
 type Local struct {
 	Config
+	// Lingers, if set before Serve, ends that once the tab has not called for so long. An open tab calls every second.
+	Lingers time.Duration
+
 	server   *Server
 	listener net.Listener
 	gate     *gate
@@ -58,8 +61,17 @@ func (s *Local) Serve(ctx context.Context) error {
 	s.news.Publish(Event{Phase: "starting"})
 	s.keeper.runs.Go(func() { s.keeper.follow(&s.news) })
 
+	act := s.act
+	if s.Lingers > 0 {
+		closed := time.AfterFunc(s.Lingers, cancel)
+		defer closed.Stop()
+		act = func(w http.ResponseWriter, r *http.Request) {
+			closed.Reset(s.Lingers)
+			s.act(w, r)
+		}
+	}
 	server := &http.Server{
-		Handler:           s.gate.before(http.HandlerFunc(s.act)),
+		Handler:           s.gate.before(http.HandlerFunc(act)),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ReadHeaderTimeout: stallLimit,
 	}

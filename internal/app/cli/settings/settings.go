@@ -28,11 +28,12 @@ var valueForms = map[string]string{
 // Settings are this device's own choices. Each has one name, as a flag, in
 // KEYSTEAD_NETWORK and in the settings file, and the first of those wins.
 type Settings struct {
-	Network      keystead.Network
-	ServersOnly  bool
-	AlwaysOn     bool
-	AutoLock     time.Duration
-	BackupFolder string
+	Network          keystead.Network
+	ServersOnly      bool
+	AlwaysOn         bool
+	AutoLock         time.Duration
+	IgnoreScreenLock bool
+	BackupFolder     string
 	// These are for the daemon's own server.
 	Serve                 string
 	Advertise, ServeFlags []string
@@ -67,6 +68,9 @@ func (s *Settings) Flags() *pflag.FlagSet {
 	// Nearest entry: journal/fork-consistency.md.
 	s.set.BoolVar(&s.AlwaysOn, "always-on", false, "promise the other devices a regular beacon, so they warn early if it stops")
 	s.set.DurationVar(&s.AutoLock, "auto-lock", defaultAutoLock, "lock the daemon after this long unused; 0 never does")
+	// ignore-screen-lock lets scripts go on reading secrets behind a locked screen. It is off because a laptop that is lost asleep
+	// would have every password in memory. Turn it on for a desktop that runs such scripts. See journal/unlocking.md.
+	s.set.BoolVar(&s.IgnoreScreenLock, "ignore-screen-lock", false, "leave the daemon unlocked when the screen locks or the machine sleeps")
 	// serve spares a household a rented server. It is off because it opens a port, and helps only on a machine that stays on.
 	// Turn it on for a NAS. See journal/a-server-at-home.md.
 	s.set.StringVar(&s.Serve, "serve", "", "have the daemon also run a private relay and mailbox for this vault at this `address`, such as :7443")
