@@ -1374,3 +1374,8 @@ These follow [new wording](fewer-words.md), and have had no second reader. No ex
 
 The transcripts `unapproved_offline` and `check_local_only_and_behind` need a recovered device that cannot open its peers' deposits, and failed once a backup had its writer's key.
 Their backups are now written by a copy with new keys, of which no device has heard. No assertion changed. It has had no second reader.
+
+## No turns for new tickets
+
+[Turns were taken out](what-a-mailbox-sheds.md#failures-at-the-peak), and `FuzzRefusals`, a vector and `TestWhatTheOwnerWaitsForTakesNoTurn` with them. `TestAnIdleDeviceWaitsItsTurnForANewTicket` allowed the promise plus ten minutes.
+`TestAnIdleDeviceSoonReplacesALostTicket` allows the promise alone. It has had no second reader.

@@ -5,7 +5,6 @@
 1. A mailbox that is behind drops seven calls in eight.
 2. A device keeps its lease on a mailbox through lost asks.
 3. Asks, urgent requests and the rest have queues of their own, and are read five to two to one. A request's first byte says whether it is urgent.
-4. A server that has lost its tickets' keys gives idle devices turns for their dials.
 
 **Problem.** At load 1 a mailbox fell behind at the peak, and was still full 30 s after the last return. The system dropped asks as readily as requests. Two lost asks cost a lease, the new lease a request, and its gap a read and more calls.
 Those who only stay online thus made most of the load. [Real machines](where-the-storms-time-goes.md) showed the same.
@@ -49,7 +48,7 @@ At load 2 this gains nothing that these runs can show. We took it for the heavie
 | Fault | Load | To current | Stored, p99 |
 |---|---|---|--:|
 | Lost tickets | 1 | median 18; p99 over 40, with 2,434 behind | over 40 |
-| with turns | 1 | median 8.8; p99 over 40, with 595 behind | over 40 |
+| with [turns for idle devices' dials](../lab/trials/turns-for-new-tickets.patch), not taken | 1 | median 8.8; p99 over 40, with 595 behind | over 40 |
 | and [slow repeats of a refused try](../lab/trials/repeat-a-refused-try-slowly.patch), not taken | 1 | median 8.0; p99 over 40, with 849 behind | over 40 |
 | Cold restart, with a week of deposits | 1 | 8.4; over 40, with 1 behind | over 40 |
 | Full disk for 20 s | 1, nobody staying online | 0.7; 4.8 | 37 |
@@ -60,7 +59,9 @@ At load 2 this gains nothing that these runs can show. We took it for the heavie
 These strike all living mailboxes at once, which is the worst case. The devices' timers were 4.8 s late at p99 in the first row, 2.5 s in the cold restart, and at most 0.7 s in the others.
 A cold restart also takes the filled store out of memory for the next run, as it did for the full disk here. So did a run of the returns alone at load 1 on a whole core, which gave 3.2; 16 s where warm ones had 0.6; 1.1 to 2.2. It left a third of the core idle at the start, and was not repeated warm.
 
-A device takes no turn from a refusal that came through a gateway, which could forge one for each mailbox. Whoever else is on its path can put off an idle device's dial for up to ten minutes, if he also drops the true reply.
+**Turns were built, and taken out again.** A refusal told an idle device how long to put off its dial, up to ten minutes. Meanwhile it was deaf to that mailbox, which may be its only path that delivers. That breaks the promise of 30 seconds, which comes before cores.
+A refusal is not sealed, so whoever is on the path could do the same. A turn cannot be cut to fit: a device may learn of the loss only at its next ask, 26 s on, which leaves about 3 s, and the dials that had to be spread take minutes.
+And turns halved the median but met no target.
 Deriving the tickets' keys from the server's own would end this fault. It was not built, since a stolen key would then open every datagram that had been recorded.
 
 ## What stands in the way

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"context"
 	"crypto/rand"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -64,7 +63,6 @@ func (s *Server) ServeDatagrams(port udpport.Port, dir string) {
 		Connected: func(channel wire.Name) bool { return len(s.hub.list(channel)) > 0 },
 		Leases:    s.limits.Leases, AddrDatagramRate: s.limits.AddrDatagramRate, AddrByteRate: s.limits.AddrByteRate,
 		Traffic: s.traffic, Started: s.started, NearCap: s.nearCap, Behind: d.behind, IsGateway: s.isGateway,
-		TicketGap: ticketGap / time.Duration(runtime.GOMAXPROCS(0)),
 	}
 	if s.intercept == nil {
 		d.reader, _ = s.handler.(PromptReader)

@@ -18,8 +18,6 @@ const (
 	mostTurns = 400
 	// While its reader is behind, each counts as strainedTurn.
 	strainedTurn = 4
-	// ticketGap gives about half of a core to replacing tickets that nobody waits for. See journal/what-a-mailbox-sheds.md.
-	ticketGap = 1500 * time.Microsecond
 )
 
 // sheds reports whether a dial that can wait is turned away, by a server that mayShed.

@@ -35,8 +35,6 @@ const (
 	TicketLife = ticketDays * 24 * time.Hour
 	// LeaseLife is how long a lease lasts after a request or an ask.
 	LeaseLife = 90 * time.Second
-	// LongestTurn bounds how long a refusal can put off a dial.
-	LongestTurn = 10 * time.Minute
 
 	ticketDays = 30
 )

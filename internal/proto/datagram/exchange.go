@@ -70,7 +70,6 @@ type Progress struct {
 	Stale   bool          // the latest try's stamp was too low. The next will be higher
 	Busy    time.Duration // try again after this long
 	Refused bool          // datagrams will not do: dial. Anyone on the path can forge this
-	Turn    time.Duration // with Refused: if nobody waits for that dial, not before so long
 }
 
 // NewExchange returns false if m cannot go by datagram. The exchange updates the ticket.
@@ -124,13 +123,9 @@ func (x *Exchange) Take(b []byte) (p Progress, ok bool) {
 	for _, t := range slices.Backward(x.tries) {
 		p.Try = t.number
 		switch {
-		case TypeOf(b) == TypeRefused && bytes.HasPrefix(b[1:], t.id[:]) && t.got == 0 && !t.refused:
-			in := reader{rest: b[1+len(t.id):]}
-			if !in.done() {
-				p.Turn = min(time.Duration(in.uint16())*time.Second, LongestTurn)
-			}
-			t.refused, p.Refused = in.done(), in.done()
-			return p, p.Refused
+		case TypeOf(b) == TypeRefused && bytes.Equal(b[1:], t.id[:]) && t.got == 0 && !t.refused:
+			t.refused, p.Refused = true, true
+			return p, true
 		case TypeOf(b) == TypeReply && len(b) > replyOverhead:
 			if text, err := t.key.Open(nil, b[1:1+nonceSize], b[1+nonceSize:], t.id[:]); err == nil {
 				ok = x.take(t, &reader{rest: text}, &p)

@@ -44,22 +44,6 @@ func FuzzReplies(f *testing.F) {
 	})
 }
 
-// FuzzRefusals has any bytes follow the try that a refusal names.
-func FuzzRefusals(f *testing.F) {
-	for _, rest := range [][]byte{nil, {1}, {0, 1}, {0xff, 0xff}, {0, 1, 2}} {
-		f.Add(rest)
-	}
-	f.Fuzz(func(t *testing.T, rest []byte) {
-		e := newEnds()
-		x := e.begin(&wire.Ping{})
-		request := x.Try(e.random, testTime, 0)[0]
-		p, ok := x.Take(append(bytes.Clone(e.Refuse(request)), rest...))
-		if ok != (len(rest) == 0 || len(rest) == 2) || p.Refused != ok || p.Turn > LongestTurn {
-			t.Errorf("%x gave %+v, %v", rest, p, ok)
-		}
-	})
-}
-
 func FuzzRequests(f *testing.F) {
 	f.Add(wire.Append([]byte{0, 0, 0, 0, 0, 1, 1, 0, 0}, &wire.CheckIn{}), byte(0), uint16(2000))
 	f.Add(append([]byte{0, 0, 0, 0, 0, 1, 1, 0, 0, byte(wire.TypePing)}, make([]byte, requestCut-3)...), byte(0), uint16(0))

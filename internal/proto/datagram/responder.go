@@ -14,7 +14,7 @@ import (
 //
 //	request  type ticket try[23] index {stamp[6] count data}
 //	reply    type nonce[24] {kind ...}, with the request's try as associated data
-//	refused  type try[23], any seconds[2]
+//	refused  type try[23]
 //
 // A try's data, over its first count pieces, is: have[2], name[16] unless have is zero, a frame, zeros.
 const (
@@ -112,14 +112,6 @@ func (r *Responder) Admit(request []byte, now time.Time) (Pass, bool) {
 // Refuse returns the answer to a request whose ticket is of no use. It is not sealed, so it proves nothing.
 func (r *Responder) Refuse(request []byte) []byte {
 	return append(append(r.out[:0], byte(TypeRefused)), request[1+TicketSize:requestHead-1]...)
-}
-
-// RefuseFor is Refuse for a server that has many tickets to replace. It adds how long a dial that nobody waits for should wait, in whole seconds.
-func (r *Responder) RefuseFor(request []byte, turn time.Duration) []byte {
-	if turn < time.Second {
-		return r.Refuse(request)
-	}
-	return be.AppendUint16(r.Refuse(request), uint16(min(turn, LongestTurn)/time.Second))
 }
 
 // Piece is one datagram of a try. Those from Count up are padding.

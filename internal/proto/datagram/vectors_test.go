@@ -42,7 +42,6 @@ func TestVectors(t *testing.T) {
 	for kind, what := range []string{"answer", "notice of slot 18 at 19", "that token", "dial", "ended"} {
 		add("down with challenge 17: "+what, server.Seal(nil, lease.key, TypeDown, &Down{Kind(kind), reply.Version, 17, wire.Position{Slot: wire.SlotID{18}, Counter: 19}, token}))
 	}
-	add("refused, for the second try above, with a turn in 20 s", e.RefuseFor(padded[0], 20*time.Second))
 	x.Urgent = true
 	add("a later try of that ReadBox, urgent", x.Try(e.random, testTime, 0)...)
 	const file = "testdata/vectors.txt"

@@ -22,7 +22,7 @@ const (
 // Addr is both ends of a datagram.
 type Addr = udpport.Addr
 
-// Config sets up a Booth. All but Quota, NearCap, Behind, Connected, IsGateway, TicketGap and Traffic is required.
+// Config sets up a Booth. All but Quota, NearCap, Behind, Connected, IsGateway and Traffic is required.
 type Config struct {
 	Random  io.Reader
 	Send    func(to Addr, b []byte)   // must not keep b, or call the Booth
@@ -36,9 +36,6 @@ type Config struct {
 
 	// IsGateway reports whether a listed gateway is at an address.
 	IsGateway func(netip.Addr) bool
-
-	// TicketGap is the time between the turns that the holders of useless tickets are given for their dials.
-	TicketGap time.Duration
 
 	Leases           int   // the most at once
 	AddrDatagramRate int   // datagrams a second, from and to one address
@@ -72,7 +69,6 @@ type Booth struct {
 	rates   rates
 	repeats [len(repeatAfter)][]repeat
 	sweepAt time.Duration
-	booked  time.Duration // the latest of the turns for a new ticket
 
 	pass   datagram.Pass // of the request at hand
 	buf    [datagram.MaxSize]byte
@@ -154,9 +150,7 @@ func (b *Booth) Take(now time.Time, from Addr, data []byte, r *Request) bool {
 func (b *Booth) request(now time.Time, from Addr, data []byte, r *Request) bool {
 	pass, network := &b.pass, datagram.NetworkOf(from.Remote.Addr())
 	var ok bool
-	if *pass, ok = b.responder.Admit(data, now); !ok {
-		return b.turnAway(from, b.responder.RefuseFor(data, b.bookTurn(from)), &b.Counts.Refused)
-	} else if !b.config.Admits(pass) {
+	if *pass, ok = b.responder.Admit(data, now); !ok || !b.config.Admits(pass) {
 		return b.turnAway(from, b.responder.Refuse(data), &b.Counts.Refused)
 	}
 	proved := pass.Proves(network, now)
@@ -206,14 +200,6 @@ func (b *Booth) request(now time.Time, from Addr, data []byte, r *Request) bool 
 		r.Payer = pass.Origin.Addr()
 	}
 	return true
-}
-
-// bookTurn returns how long the holder of a useless ticket should put off its dial. If the keys are lost all need one, which takes minutes.
-func (b *Booth) bookTurn(from Addr) time.Duration {
-	if !b.overRate(party{Addr: from}) {
-		b.booked = min(max(b.booked, b.now)+b.config.TicketGap, b.now+datagram.LongestTurn)
-	}
-	return b.booked - b.now
 }
 
 // OnlyLease reports whether nobody but m holds a lease on its channel.

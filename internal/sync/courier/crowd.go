@@ -32,7 +32,7 @@ func (c *Courier) Hurry() (done func()) {
 	c.tick()
 	c.hurries++
 	for _, l := range c.lines {
-		if !l.byConn && l.conn < opening && (!l.open || l.timeouts > 0 || l.flight != nil && l.flight.queued) {
+		if !l.byConn && l.conn < opening && (!l.open || l.timeouts > 0) {
 			l.flight, l.timeouts, l.redialAt, l.tryAt = nil, 0, 0, c.now
 		}
 	}

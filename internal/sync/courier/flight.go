@@ -19,7 +19,6 @@ type flight struct {
 	answered   bool // only the latest try's lease is still awaited
 	leased     bool // that has come
 	stale      bool // the last reply said so
-	queued     bool // it was refused, and has been given a turn for the dial
 	test       bool // the line is on a connection, and only wants to know whether datagrams pass
 }
 
@@ -125,7 +124,7 @@ func (c *Courier) try(l *line) {
 
 // isUrgent reports whether the owner may be waiting for a line's request: an edit, the first read of a path, or any during a Sync.
 func (c *Courier) isUrgent(l *line) bool {
-	return l.bringsEdit() || l.request != nil && !l.up || c.hurries > 0
+	return l.bringsEdit() || l.request != nil && (!l.up || c.hurries > 0)
 }
 
 // awaitsBacklog reports whether a line's request leaves room for more than one full datagram can pay for.
@@ -156,7 +155,7 @@ func (c *Courier) takeProgress(l *line, p datagram.Progress) {
 	f := l.flight
 	latest := p.Try == len(f.sentAt)-1
 	if p.Refused {
-		c.takeRefusal(l, p.Turn)
+		l.refused = l.refused || !f.answered && l.since != 0
 		return
 	}
 	c.noteAnswer(l)
@@ -196,17 +195,6 @@ func (c *Courier) takeProgress(l *line, p datagram.Progress) {
 	}
 	if l.flight == f && f.answered && f.leased {
 		l.flight = nil
-	}
-}
-
-// takeRefusal has a line dial, or first wait for its turn if nobody waits for the line. A gateway could make that turn up, and so hide every mailbox.
-func (c *Courier) takeRefusal(l *line, turn time.Duration) {
-	switch f := l.flight; {
-	case f.answered || l.since == 0:
-	case turn > 0 && l.up && !l.refused && !l.indirect && !f.queued && !f.test && !c.isUrgent(l):
-		f.queued, f.from, f.wait, f.lost, l.silence = true, c.now, turn, false, silence{}
-	default:
-		l.refused = true
 	}
 }
 

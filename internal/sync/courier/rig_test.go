@@ -65,8 +65,6 @@ type server struct {
 	joined  bool
 	writes  []wire.Message
 
-	ticketGap time.Duration // from its next boot
-
 	// The stand-in for the scheduler.
 	open, up, leased, stale bool
 	asked                   *wire.ReadBox
@@ -96,7 +94,6 @@ func (r *rig) wall() time.Time { return time.Date(2027, 1, 1, 12, 0, 0, 0, time.
 func (r *rig) boot(s *server) {
 	s.Booth = booth.New(booth.Config{
 		Random: r.source, Admits: func(*datagram.Pass) bool { return true }, Quota: s.quota, Leases: 100, AddrDatagramRate: 1 << 20, AddrByteRate: 1 << 30,
-		TicketGap: s.ticketGap,
 		Send: func(to booth.Addr, b []byte) {
 			r.carry(false, bytes.Clone(b), func(b []byte) {
 				if to.Remote == r.from {
