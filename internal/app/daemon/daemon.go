@@ -98,7 +98,7 @@ func Alone(ctx context.Context, cfg Config, work func(pairing func()) error) err
 	}()
 	pairing := sync.OnceFunc(func() {
 		if listener, _ = listen(cfg.Options.Dir); listener != nil { // without it, others queue
-			go Accept(listener.UnixListener, cfg.logger(), turnAway)
+			go Accept(listener.Listener, cfg.logger(), turnAway)
 		}
 	})
 	return queue(ctx, cfg, func(conn net.Conn, _ welcome) error {

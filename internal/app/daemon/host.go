@@ -99,7 +99,7 @@ func (h *host) listen() error {
 		return err
 	}
 	h.listener = l
-	go Accept(l.UnixListener, h.log, h.greet)
+	go Accept(l.Listener, h.log, h.greet)
 	return nil
 }
 

@@ -10,10 +10,17 @@ import (
 // getPeerPID is SIO_AF_UNIX_GETPEERPID.
 const getPeerPID = windows.IOC_OUT | windows.IOC_VENDOR | 256
 
-func peerProcess(fd uintptr) (int, error) {
-	var pid, n uint32
-	err := windows.WSAIoctl(windows.Handle(fd), getPeerPID, nil, 0,
-		(*byte)(unsafe.Pointer(&pid)), uint32(unsafe.Sizeof(pid)), &n, nil, 0)
+// peerProcess takes either end of the control pipe, or a socket of the ssh-agent.
+func peerProcess(fd uintptr) (_ int, err error) {
+	var pid, flags, n uint32
+	switch handle := windows.Handle(fd); {
+	case windows.GetNamedPipeInfo(handle, &flags, nil, nil, nil) != nil:
+		err = windows.WSAIoctl(handle, getPeerPID, nil, 0, (*byte)(unsafe.Pointer(&pid)), uint32(unsafe.Sizeof(pid)), &n, nil, 0)
+	case flags&windows.PIPE_SERVER_END != 0:
+		err = windows.GetNamedPipeClientProcessId(handle, &pid)
+	default:
+		err = windows.GetNamedPipeServerProcessId(handle, &pid)
+	}
 	return int(pid), err
 }
 
@@ -39,11 +46,11 @@ func sameUser(fd uintptr) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	ours, err := windows.GetCurrentProcessToken().GetTokenUser()
+	ours, err := ownUser()
 	if err != nil {
 		return false, err
 	}
-	return theirs.User.Sid.Equals(ours.User.Sid), nil
+	return theirs.User.Sid.Equals(ours), nil
 }
 
 // ProtectMemory has nothing to do on Windows, where the Go runtime already

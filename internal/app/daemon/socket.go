@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"keystead.example/keystead/internal/host/store"
@@ -17,29 +18,13 @@ const (
 	// socketName is in the vault's folder, so that every process that can name
 	// the folder finds it, whatever its environment.
 	socketName = "control.sock"
-	// maxSocketPath is the shortest limit of any platform: macOS's.
-	maxSocketPath = 103
 	// acceptRetry is the pause after a failed accept, as when descriptors run out.
 	acceptRetry = 100 * time.Millisecond
 )
 
-// atSocket calls use with an address of dir's socket that the kernel accepts.
-func atSocket[T any](dir string, use func(addr string) (T, error)) (T, error) {
-	if path := filepath.Join(dir, socketName); len(path) <= maxSocketPath {
-		return use(path)
-	}
-	alias, release, err := shortAlias(dir)
-	if err != nil {
-		var zero T
-		return zero, err
-	}
-	defer release()
-	return use(filepath.Join(alias, socketName))
-}
-
 // socket is a control socket that this process listens on.
 type socket struct {
-	*net.UnixListener
+	net.Listener
 	path string
 	made fs.FileInfo
 }
@@ -54,17 +39,15 @@ func listen(dir string) (*socket, error) {
 	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	l, err := atSocket(dir, func(addr string) (*net.UnixListener, error) {
-		return net.ListenUnix("unix", &net.UnixAddr{Name: addr, Net: "unix"})
-	})
+	l, err := bind(dir)
 	if err != nil {
 		return nil, err
 	}
-	l.SetUnlinkOnClose(false) // the address may have been an alias
 	made, err := os.Lstat(path)
 	if err := errors.Join(err, os.Chmod(path, 0o600)); err != nil {
 		return nil, errors.Join(err, l.Close())
 	}
+	os.SameFile(made, made) // Windows reads a file's identity only when it is first compared, by its name.
 	return &socket{l, path, made}, nil
 }
 
@@ -86,9 +69,9 @@ func (s *socket) remove() {
 }
 
 // Accept has greet answer each connection of this user's, until l is closed.
-func Accept(l *net.UnixListener, log *slog.Logger, greet func(net.Conn)) {
+func Accept(l net.Listener, log *slog.Logger, greet func(net.Conn)) {
 	for {
-		switch conn, err := l.AcceptUnix(); {
+		switch conn, err := l.Accept(); {
 		case errors.Is(err, net.ErrClosed):
 			return
 		case err != nil:
@@ -104,13 +87,13 @@ func Accept(l *net.UnixListener, log *slog.Logger, greet func(net.Conn)) {
 
 // dial connects to dir's host. It returns nil and no error if nobody listens.
 func dial(ctx context.Context, dir string) (net.Conn, error) {
-	conn, err := atSocket(dir, func(addr string) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, "unix", addr)
-	})
-	if err != nil {
+	conn, err := connect(ctx, dir)
+	if errors.Is(err, ErrSilent) || errors.Is(err, ErrNotOwner) {
+		return nil, err
+	} else if err != nil {
 		return nil, nil // opening the vault gives the better error
 	}
-	if err := checkOwner(conn.(*net.UnixConn)); err != nil {
+	if err := checkOwner(conn); err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
 	return conn, nil
@@ -118,18 +101,19 @@ func dial(ctx context.Context, dir string) (net.Conn, error) {
 
 // checkOwner asks the kernel whether the other end runs as this process's user.
 // Both ends check: the client is about to send a passphrase.
-func checkOwner(conn *net.UnixConn) error {
-	raw, err := conn.SyscallConn()
-	if err != nil {
-		return err
-	}
-	var same bool
-	var askErr error
-	if err := raw.Control(func(fd uintptr) { same, askErr = sameUser(fd) }); err != nil {
-		return err
-	}
-	if askErr != nil || !same {
-		return errors.Join(ErrNotOwner, askErr)
+func checkOwner(conn net.Conn) error {
+	if same, err := askKernel(conn, sameUser); err != nil || !same {
+		return errors.Join(ErrNotOwner, err)
 	}
 	return nil
+}
+
+// askKernel calls ask with the descriptor of a socket, or of a pipe on Windows.
+func askKernel[T any](conn net.Conn, ask func(fd uintptr) (T, error)) (answer T, err error) {
+	raw, err := conn.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return answer, err
+	}
+	failed := raw.Control(func(fd uintptr) { answer, err = ask(fd) })
+	return answer, errors.Join(failed, err)
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"time"
 
@@ -34,12 +33,8 @@ func Find(ctx context.Context, dir string) (pid int, err error) {
 	if !errors.Is(err, os.ErrDeadlineExceeded) && (err != nil || w.Role != resident) {
 		return 0, nil // It is a command, or was just leaving.
 	}
-	raw, err := conn.(*net.UnixConn).SyscallConn()
-	if err != nil {
-		return 0, err
-	}
-	if failed := raw.Control(func(fd uintptr) { pid, err = peerProcess(fd) }); failed != nil || err != nil || pid <= 0 {
-		return 0, errors.Join(errors.New("cannot tell which process the daemon is, as when it runs in another container: stop it yourself"), failed, err)
+	if pid, err = askKernel(conn, peerProcess); err != nil || pid <= 0 {
+		return 0, errors.Join(errors.New("cannot tell which process the daemon is, as when it runs in another container: stop it yourself"), err)
 	}
 	return pid, nil
 }
