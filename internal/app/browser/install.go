@@ -8,9 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
-	"strings"
 )
 
 const (
@@ -27,52 +25,21 @@ var chromiumIDs = []string{"oboonakemofpalcgghocfoadofidjkkk", "pdffhmdngciaglko
 type Browser struct {
 	Name     string
 	programs []string
+	home     string // which it makes when it is first used
 	folder   string // of its manifests
-}
-
-// Browsers lists those that Keystead knows on this system. On Windows, where hosts are in the registry, it knows none.
-func Browsers() ([]Browser, error) {
-	if runtime.GOOS == "windows" {
-		return nil, errors.New("the browser's host cannot be installed on Windows yet")
-	}
-	home, homeErr := os.UserHomeDir()
-	config, err := os.UserConfigDir()
-	if err := errors.Join(homeErr, err); err != nil {
-		return nil, err
-	}
-	chromium := func(name, linux, mac string, programs ...string) Browser {
-		if runtime.GOOS == "darwin" {
-			linux = mac
-		}
-		return Browser{name, programs, filepath.Join(config, linux, "NativeMessagingHosts")}
-	}
-	firefox := chromium("firefox", "", "Mozilla", "firefox", "firefox-esr")
-	if runtime.GOOS != "darwin" {
-		firefox.folder = filepath.Join(home, ".mozilla", "native-messaging-hosts")
-	}
-	return []Browser{
-		firefox,
-		chromium("chromium", "chromium", "Chromium", "chromium", "chromium-browser"),
-		chromium("chrome", "google-chrome", "Google/Chrome", "google-chrome"),
-		chromium("edge", "microsoft-edge", "Microsoft Edge", "microsoft-edge"),
-		chromium("brave", "BraveSoftware/Brave-Browser", "BraveSoftware/Brave-Browser", "brave-browser"),
-		chromium("vivaldi", "vivaldi", "Vivaldi", "vivaldi"),
-	}, nil
+	vendor   string //nolint:unused // on Windows, where in the registry it looks, under Software
 }
 
 // Present reports whether the browser has been used, or can be started.
 func (b Browser) Present() bool {
-	_, err := os.Stat(filepath.Dir(b.folder))
+	_, err := os.Stat(b.home)
 	return err == nil || slices.ContainsFunc(b.programs, func(name string) bool {
 		_, err := exec.LookPath(name)
 		return err == nil
 	})
 }
 
-// Manifest is the file that tells the browser which program to start.
-func (b Browser) Manifest() string { return filepath.Join(b.folder, hostName+".json") }
-
-// launcher is that program. A manifest carries no arguments, so a script adds them.
+// launcher is the file that has the Target.
 func (b Browser) launcher() string { return filepath.Join(b.folder, launcherName) }
 
 type manifest struct {
@@ -87,33 +54,18 @@ type manifest struct {
 // Target is what a launcher starts: a keystead program, for a device's folder. Both paths are absolute.
 type Target struct{ Program, Dir string }
 
-const (
-	scriptStart  = "#!/bin/sh\n# Written by `keystead browser install`.\nexec '"
-	scriptMiddle = "' browser host --dir '"
-	scriptEnd    = "' -- \"$@\"\n"
-	quotedQuote  = `'\''`
-)
-
-func (t Target) script() string {
-	quote := strings.NewReplacer("'", quotedQuote).Replace
-	return scriptStart + quote(t.Program) + scriptMiddle + quote(t.Dir) + scriptEnd
-}
-
-// installed returns what the browser's launcher starts, or the zero Target if it has none.
-func (b Browser) installed() Target {
-	script, _ := os.ReadFile(b.launcher())
-	program, dir, _ := strings.Cut(strings.TrimSuffix(strings.TrimPrefix(string(script), scriptStart), scriptEnd), scriptMiddle)
-	unquote := strings.NewReplacer(quotedQuote, "'").Replace
-	if t := (Target{unquote(program), unquote(dir)}); t.script() == string(script) {
-		return t
-	}
-	return Target{}
-}
-
-// starts returns the program that the manifest names.
+// starts returns the program that the browser would start.
 func (b Browser) starts() (string, error) {
+	file, err := b.registered()
+	if err != nil {
+		return "", err
+	}
+	return programIn(file)
+}
+
+func programIn(file string) (string, error) {
 	var m manifest
-	data, err := os.ReadFile(b.Manifest())
+	data, err := os.ReadFile(file)
 	if err == nil {
 		err = json.Unmarshal(data, &m)
 	}
@@ -122,12 +74,17 @@ func (b Browser) starts() (string, error) {
 
 // Displaces describes what installing for a folder would replace, or returns "" if nothing would be lost.
 func (b Browser) Displaces(dir string) string {
+	file, _ := b.registered()
 	program, err := b.starts()
 	switch other := b.installed().Dir; {
+	case errors.Is(err, fs.ErrNotExist) && !b.launcherIsShared():
 	case errors.Is(err, fs.ErrNotExist):
+		if other != "" && !sameFile(other, dir) {
+			return "the host for " + other + ", which the browsers of its family share"
+		}
 	case err != nil:
 		return "a manifest that cannot be read"
-	case program != b.launcher():
+	case !b.owns(program) || file != b.Manifest():
 		return "the manifest of " + program
 	case other != "" && !sameFile(other, dir):
 		return "the host for " + other
@@ -137,7 +94,7 @@ func (b Browser) Displaces(dir string) string {
 
 // Install writes the launcher and the manifest. Besides the published extensions, it allows those with the given IDs in Chromium's family.
 func (b Browser) Install(t Target, extensionIDs ...string) error {
-	m := manifest{Name: hostName, Description: "Keystead", Type: "stdio", Path: b.launcher()}
+	m := manifest{Name: hostName, Description: "Keystead", Type: "stdio", Path: b.entry(t)}
 	if b.Name == "firefox" {
 		m.Extensions = []string{firefoxID}
 	} else {
@@ -151,17 +108,30 @@ func (b Browser) Install(t Target, extensionIDs ...string) error {
 	if err := writeFile(b.launcher(), t.script(), 0o700); err != nil {
 		return err
 	}
-	return writeJSON(b.Manifest(), m)
+	if err := writeJSON(b.Manifest(), m); err != nil {
+		return err
+	}
+	return b.register()
 }
 
 // Uninstall removes the launcher, and the manifest unless that has become another program's.
+// On Windows several browsers share those, so another may have removed them already.
 func (b Browser) Uninstall() error {
-	if program, _ := b.starts(); program == b.launcher() {
+	if err := b.unregister(); err != nil {
+		return err
+	}
+	if program, err := programIn(b.Manifest()); err == nil && b.owns(program) {
 		if err := os.Remove(b.Manifest()); err != nil {
 			return err
 		}
 	}
-	return os.Remove(b.launcher())
+	if b.launcherIsShared() {
+		return nil
+	}
+	if err := os.Remove(b.launcher()); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 // Check says why a browser in which the host was installed would not start this program.
@@ -170,17 +140,17 @@ func (b Browser) Check(program string) error {
 	switch installed := b.installed().Program; {
 	case err != nil:
 		return fmt.Errorf("its manifest cannot be read: %w", err)
-	case starts != b.launcher():
+	case starts != b.entry(b.installed()):
 		return fmt.Errorf("its manifest now starts %s; KeePassXC rewrites it while its browser integration is on", starts)
 	case !sameFile(installed, program):
 		return fmt.Errorf("it starts %s, which is not this program", installed)
 	}
-	_, err = exec.LookPath(b.launcher())
+	_, err = exec.LookPath(starts)
 	return err
 }
 
 // Serves reports whether the host was installed in this browser for a device's folder.
-func (b Browser) Serves(dir string) bool { return sameFile(b.installed().Dir, dir) }
+func (b Browser) Serves(dir string) bool { return sameFile(b.installed().Dir, dir) && b.wasChosen() }
 
 func sameFile(a, b string) bool {
 	first, err := os.Stat(a)

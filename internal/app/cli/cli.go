@@ -18,6 +18,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/browser"
 	"keystead.example/keystead/internal/app/cli/console"
 	"keystead.example/keystead/internal/app/cli/exit"
 	"keystead.example/keystead/internal/app/cli/settings"
@@ -69,7 +70,12 @@ func Main(ctx context.Context) int {
 	if err := daemon.ProtectMemory(); err != nil {
 		console.Warn("cannot turn off core dumps: %v", err)
 	}
-	cmd, err := (<-root).ExecuteContextC(ctx)
+	commands := <-root
+	commands.SetArgs(browser.Arguments(os.Args[1:]))
+	if len(os.Args) > 1 { // Cobra takes a start by Windows' Explorer for a double click, but that is also how `daemon install` starts it.
+		cobra.MousetrapHelpText = ""
+	}
+	cmd, err := commands.ExecuteContextC(ctx)
 	if err != nil && a.flags == nil { // the command line was refused before anything ran
 		err = exit.Usagef("%w", err)
 	}

@@ -92,6 +92,10 @@ func (a *app) installService([]string) error {
 	if err := service.Install(a.ctx, program); err != nil {
 		return err
 	}
+	if !desktop.Supervised {
+		console.Say("installed %s, which starts the daemon at each login", service.Name)
+		return a.restartDaemon(nil)
+	}
 	console.Say("started %s, locked; `keystead unlock` opens it, and `journalctl --user -u %[1]s` has its log", service.Name)
 	if err := desktop.CanNotify(); err != nil {
 		console.Warn("alarms cannot be shown on the desktop: %v", err)
@@ -114,6 +118,11 @@ func (a *app) uninstallService([]string) error {
 	}
 	if err := service.Uninstall(a.ctx); err != nil {
 		return err
+	}
+	if !desktop.Supervised {
+		if _, err := a.stopDaemon(dir, false); err != nil {
+			return fmt.Errorf("stop the daemon: %w", err)
+		}
 	}
 	console.Say("stopped and removed %s", service.Name)
 	return nil

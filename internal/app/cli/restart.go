@@ -30,35 +30,54 @@ const (
 )
 
 func (a *app) restartCmd() *cobra.Command {
-	return a.command("restart", "End the running daemon, of any version, and start this one, locked", 0, 0, func([]string) error {
-		cfg, err := a.config()
-		if err != nil {
-			return err
-		}
-		program, err := system.OwnProgram()
-		if err != nil {
-			return err
-		}
-		flags, err := a.stopDaemon(cfg.Options.Dir)
-		if err != nil {
-			return fmt.Errorf("stop the daemon: %w", err)
-		}
-		if service, err := desktop.ServiceFor(cfg.Options.Dir); err == nil && service.Installed() {
-			if err := service.Restart(a.ctx, program); err != nil {
-				return err
-			}
-			console.Say("restarted %s, locked; `keystead unlock` opens it", service.Name)
-			return nil
-		}
-		return a.startDaemon(cfg, program, flags)
-	})
+	return a.command("restart", "End the running daemon, of any version, and start this one, locked", 0, 0, a.restartDaemon)
 }
 
-// stopDaemon ends any daemon, and returns the flags that the next must keep, since they may limit what it contacts.
-func (a *app) stopDaemon(dir string) (flags []string, err error) {
+func (a *app) restartDaemon([]string) error {
+	dir, err := a.dir()
+	if err != nil {
+		return err
+	}
+	service, err := desktop.ServiceFor(dir)
+	installed := err == nil && service.Installed()
+	if installed {
+		if err := service.AdoptEnvironment(); err != nil {
+			return err
+		}
+	}
+	cfg, err := a.config()
+	if err != nil {
+		return err
+	}
+	program, err := system.OwnProgram()
+	if err != nil {
+		return err
+	}
+	flags, err := a.stopDaemon(dir, desktop.Supervised || !installed)
+	if err != nil {
+		return fmt.Errorf("stop the daemon: %w", err)
+	}
+	if !installed {
+		return a.startDaemon(cfg, program, flags, prose.When(flags != nil, ", with the old one's flags"))
+	}
+	if err := service.Restart(a.ctx, program); err != nil {
+		return err
+	}
+	if !desktop.Supervised {
+		return a.startDaemon(cfg, program, []string{"--notify"}, "")
+	}
+	console.Say("restarted %s, locked; `keystead unlock` opens it", service.Name)
+	return nil
+}
+
+// stopDaemon ends any daemon. If asked, it returns the flags that the next must keep, since they may limit what it contacts.
+func (a *app) stopDaemon(dir string, wantFlags bool) (flags []string, err error) {
 	pid, err := daemon.Find(a.ctx, dir)
 	if pid == 0 {
 		return nil, err
+	}
+	if !wantFlags {
+		return nil, daemon.Stop(a.ctx, dir, pid)
 	}
 	if line, err := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/cmdline"); err != nil {
 		console.Warn("this system does not show the old daemon's flags, so the new one has only the saved settings")
@@ -86,7 +105,7 @@ func daemonFlags(args []string) (flags []string, err error) {
 }
 
 // startDaemon leaves one running in the background, and returns once it answers.
-func (a *app) startDaemon(cfg daemon.Config, program string, flags []string) error {
+func (a *app) startDaemon(cfg daemon.Config, program string, flags []string, remark string) error {
 	dir := cfg.Options.Dir
 	// This says what is wrong with a folder, and upgrades its store.
 	if err := errors.Join(a.attach(), a.finish()); err != nil {
@@ -119,6 +138,6 @@ func (a *app) startDaemon(cfg daemon.Config, program string, flags []string) err
 		}
 	}
 	console.Say("started the daemon as process %d, locked%s; `keystead unlock` opens it, and %s has its log",
-		child.Process.Pid, prose.When(flags != nil, ", with the old one's flags"), name)
+		child.Process.Pid, remark, name)
 	return nil
 }

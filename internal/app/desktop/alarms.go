@@ -3,9 +3,6 @@ package desktop
 
 import (
 	"context"
-	"fmt"
-	"os/exec"
-	"runtime"
 	"time"
 
 	"keystead.example/keystead"
@@ -22,8 +19,7 @@ const (
 const (
 	reattachPause = time.Second
 	// retryPause is for a daemon that starts before the desktop does.
-	retryPause    = 30 * time.Second
-	notifyTimeout = 10 * time.Second
+	retryPause = 30 * time.Second
 )
 
 // ShowAlarms shows a notification for each open alarm of the daemon's, once, until ctx ends.
@@ -75,27 +71,4 @@ func openAlarms(findings []keystead.Finding, shown map[string]bool) (open map[st
 		}
 	}
 	return open, news
-}
-
-func notifier(ctx context.Context) *exec.Cmd {
-	if runtime.GOOS == "darwin" {
-		return exec.CommandContext(ctx, "osascript", "-e", `display notification "`+body+`" with title "`+title+`"`)
-	}
-	return exec.CommandContext(ctx, "notify-send", "--urgency=critical", "--app-name=Keystead", title, body)
-}
-
-// CanNotify fails if the program that shows notifications is missing.
-func CanNotify() error { return notifier(context.Background()).Err }
-
-func notify(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, notifyTimeout)
-	defer cancel()
-	return run(notifier(ctx))
-}
-
-func run(cmd *exec.Cmd) error {
-	if said, err := cmd.CombinedOutput(); err != nil {
-		return fmt.Errorf("%s: %w: %s", cmd.Args[0], err, said)
-	}
-	return nil
 }

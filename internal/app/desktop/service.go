@@ -1,3 +1,5 @@
+//go:build !windows
+
 package desktop
 
 import (
@@ -17,12 +19,8 @@ import (
 	"keystead.example/keystead/internal/host/wholefile"
 )
 
-// carried are the variables that the service takes from the shell which installs it. Without them it would keep
-// the second copy of the head elsewhere than commands do, go round the owner's proxy, or distrust it. The passphrase file is not among them.
-var carried = []string{
-	"XDG_STATE_HOME", "KEYSTEAD_NETWORK", "HTTPS_PROXY", "https_proxy", "ALL_PROXY", "all_proxy", "NO_PROXY", "no_proxy",
-	"SSL_CERT_FILE", "SSL_CERT_DIR",
-}
+// Supervised says that the system starts and stops the service, in Install, Restart and Uninstall.
+const Supervised = true
 
 // Service is the systemd user service for one device's folder.
 type Service struct {
@@ -64,14 +62,6 @@ func folderOf(file string) (dir string) {
 		dir, _ = strconv.Unquote(strings.ReplaceAll(string(found[1]), "%%", "%"))
 	}
 	return dir
-}
-
-// resolved follows the links in as much of a path as exists, since a folder may be deleted before its service.
-func resolved(path string) string {
-	if target, err := filepath.EvalSymlinks(path); err == nil || filepath.Dir(path) == path {
-		return target
-	}
-	return filepath.Join(resolved(filepath.Dir(path)), filepath.Base(path))
 }
 
 // Installed reports whether its file is there.
@@ -118,6 +108,9 @@ func (s Service) Restart(ctx context.Context, program string) error {
 	}
 	return systemctl(ctx, "restart", s.Name)
 }
+
+// AdoptEnvironment does nothing, since systemd gives the service its own.
+func (Service) AdoptEnvironment() error { return nil }
 
 // Uninstall stops and removes it.
 func (s Service) Uninstall(ctx context.Context) error { return s.remove(ctx, s.installed) }
