@@ -13,7 +13,9 @@
 
 Pipes' names are common to all users, so the name has a random part, kept in the folder's `control.sock`. That alone would lead a *copy* of the folder to the original's daemon, and so to another device's answers. The name therefore also depends on the folder's final path. A client checks the pipe's owner as well as its process.
 
-The daemon's own tests were run once under Wine. Nearly all are marked failed, since `os.RemoveAll` gets "Invalid function" from Wine 8 when a test's folder is cleaned up, so CI does not run them. Two failed an assertion. One deletes an open store, which Windows refuses. The other was a fault: on Windows `os.SameFile` reads a file's identity only at the first comparison, by name, so a host took its successor's file for its own.
+The daemon's other tests were run once under Wine. Nearly all are marked failed, since `os.RemoveAll` gets "Invalid function" from Wine 8 when a test's folder is cleaned up, so CI does not run them. Two failed an assertion. One deletes an open store, which Windows refuses. The other was a fault: on Windows `os.SameFile` reads a file's identity only at the first comparison, by name, so a host took its successor's file for its own.
+
+The check below then found another, in one login of eight: the daemon could not remove the stale `control.sock` while a command was reading it, and ended. It now writes over the file in that case. That test does run in CI.
 
 ## Starting at login
 

@@ -36,9 +36,6 @@ func listen(dir string) (*socket, error) {
 		return nil, err
 	}
 	path := filepath.Join(dir, socketName)
-	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
 	l, err := bind(dir)
 	if err != nil {
 		return nil, err

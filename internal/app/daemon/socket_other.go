@@ -4,7 +4,10 @@ package daemon
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"net"
+	"os"
 	"path/filepath"
 )
 
@@ -26,6 +29,9 @@ func atSocket[T any](dir string, use func(addr string) (T, error)) (T, error) {
 }
 
 func bind(dir string) (net.Listener, error) {
+	if err := os.Remove(filepath.Join(dir, socketName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
 	l, err := atSocket(dir, func(addr string) (*net.UnixListener, error) {
 		return net.ListenUnix("unix", &net.UnixAddr{Name: addr, Net: "unix"})
 	})

@@ -41,7 +41,9 @@ func bind(dir string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := os.WriteFile(filepath.Join(dir, socketName), []byte(token), 0o600); err != nil {
+	path := filepath.Join(dir, socketName)
+	_ = os.Remove(path) // This fails while a command is reading the file, which can still be written over.
+	if err := os.WriteFile(path, []byte(token), 0o600); err != nil {
 		return nil, errors.Join(err, l.Close())
 	}
 	return l, nil
