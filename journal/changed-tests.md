@@ -1379,3 +1379,7 @@ Their backups are now written by a copy with new keys, of which no device has he
 
 [Turns were taken out](what-a-mailbox-sheds.md#failures-at-the-peak), and `FuzzRefusals`, a vector and `TestWhatTheOwnerWaitsForTakesNoTurn` with them. `TestAnIdleDeviceWaitsItsTurnForANewTicket` allowed the promise plus ten minutes.
 `TestAnIdleDeviceSoonReplacesALostTicket` allows the promise alone. It has had no second reader.
+
+## Filling puts off auto-lock
+
+`TestLookupsDoNotPutOffAutoLock` stated the rule that [has changed](unlocking.md#filling-and-auto-lock). It now holds only for look-ups that fill nothing in, which is weaker by design. Two new tests want filling to put it off, and only for eight hours. It has had no second reader.

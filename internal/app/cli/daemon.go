@@ -66,7 +66,7 @@ func (a *app) daemonCmd() *cobra.Command {
 	// Turn it on to see why a peer is not reached. Its cost was not measured, and no journal entry covers it.
 	cmd.Flags().BoolVarP(&verbose, "verbose", "v", false, "log more")
 	a.settings.Register(cmd, networkSettings...)
-	a.settings.Register(cmd, "always-on", "auto-lock", "serve", "advertise", "serve-flag")
+	a.settings.Register(cmd, "always-on", "auto-lock", "ignore-screen-lock", "serve", "advertise", "serve-flag")
 	return cmd
 }
 
