@@ -411,4 +411,7 @@ func (s *story) recoverFromABackup() {
 	s.click("Sign")
 	s.sees("Only browsers hold this vault")
 	s.reads("Offline", "Offline")
+	s.click("Tools", "Back up")
+	s.sees("is saving the backup")
+	s.holds(`!document.body.innerText.includes("Only browsers hold this vault")`)
 }

@@ -44,10 +44,14 @@ func (s *surfer) findFields() {
 			s.Errorf("%s has %q, want %q", form, got, want)
 		}
 	}
-	// With no word on which field is which, the new password is the one that was typed twice.
-	const unmarked = `<form><input type=password value=new><input type=password value=new><input type=password value=old></form>`
-	if got := s.until(fmt.Sprintf(`%s; document.body.setHTMLUnsafe(%q); return fields.typedPassword(fields.around(fields.first()))`, s.files["fields.js"], unmarked)); got != "new" {
-		s.Errorf("%s sends %q", unmarked, got)
+	for form, want := range map[string]string{
+		`<form><input type=password value=new><input type=password value=new><input type=password value=old></form>`: "new",
+		`<form><input type=password name=otp value=123456></form>`:                                                   "",
+	} {
+		got := s.until(fmt.Sprintf(`%s; document.body.setHTMLUnsafe(%q); return fields.typedPassword(fields.around(fields.first()))`, s.files["fields.js"], form))
+		if got != want {
+			s.Errorf("%s has the password %q, want %q", form, got, want)
+		}
 	}
 }
 

@@ -113,9 +113,9 @@ const fields = (() => {
 
   /** The password that the site will have once it has taken the form. Only a new one is typed twice. @param {Fields} of */
   function typedPassword(of) {
-    const full = of.passwords.filter((box) => box.value);
+    const full = of.passwords.filter((box) => box.value && !of.codes.includes(box));
     const twice = full.find((box) => full.some((other) => other !== box && other.value === box.value));
-    return (twice ?? fresh(of).findLast((box) => box.value) ?? full.at(-1))?.value ?? "";
+    return (twice ?? fresh(of).findLast((box) => full.includes(box)) ?? full.at(-1))?.value ?? "";
   }
 
   return { around, takesPart, first, current, fresh, typedPassword };

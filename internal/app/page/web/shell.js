@@ -22,7 +22,7 @@ export function shell(lockNow) {
   let section = "Records";
   const records = recordsView(go);
   /** @type {Record<Section, View>} */
-  const views = { Records: records, Review: reviewView(go), Devices: devicesView(), Tools: toolsView() };
+  const views = { Records: records, Review: reviewView(go), Devices: devicesView(), Tools: toolsView(() => refresh()) };
   const [toReview, standing, notices, main] = [
     h("span"),
     h("div", { className: "standing", role: "status" }),

@@ -113,11 +113,13 @@ function autofillCopy() {
   });
 }
 
-async function backup() {
+/** @param {() => unknown} saved since a backup changes no record, and so brings no news */
+async function backup(saved) {
   const o = await call("overview", {});
   const began = new Date().toISOString();
   const name = `keystead-${began.slice(0, 10)}.backup`;
   await download(name, "backup", began);
+  saved();
   const id = o.devices.find((d) => d.self)?.id.slice(0, 24);
   const lacks = await call("backup-lacks", began);
   tell(
@@ -140,8 +142,8 @@ async function backup() {
 /** @param {string} title @param {string} text @param {() => unknown} work */
 const tool = (title, text, work) => button([h("strong", {}, title), " ", h("span", "hint", text)], work, "option");
 
-/** @returns {View} */
-export const toolsView = () => ({
+/** @param {() => unknown} refreshPage @returns {View} */
+export const toolsView = (refreshPage) => ({
   node: h(
     "div",
     "sheet stack",
@@ -152,7 +154,7 @@ export const toolsView = () => ({
       tool("Import", "From Bitwarden, 1Password, KeePass, a browser and others. You see first what it would add or update.", importFile),
       tool("Export", "Every record, for another program.", exportFile),
       tool("Autofill copy", "Your logins and one-time codes, for an app that fills them in on an iPhone.", autofillCopy),
-      tool("Back up", "The whole vault, in a file that only your paper key opens.", backup),
+      tool("Back up", "The whole vault, in a file that only your paper key opens.", () => backup(refreshPage)),
       tool("Change servers", "They carry encrypted edits between networks, and keep them for devices that are away.", changeServers),
       tool("Follow a new paper key", "If you have replaced it on another device.", () => dispatchEvent(new Event("follow"))),
       otherTools().map(({ title, text, work }) => tool(title, text, work)),
