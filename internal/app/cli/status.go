@@ -28,27 +28,29 @@ func (a *app) statusCmd() *cobra.Command {
 			return err
 		}
 		a.alarmsShown = true
+		var unsound error
+		if check && len(status.Alarms) == 0 { // before the verdict, which depends on it
+			p := progress.Start("checking the store")
+			_, unsound = ask(a, ops.Verify)
+			p.Stop()
+		}
 		if a.json {
 			err = a.printStatusJSON(status)
 		} else {
-			a.printStatus(status)
-			err = a.printMembership()
+			err = a.printStatus(status, unsound != nil)
 		}
 		switch {
-		case err != nil:
-			return err
+		case err != nil || unsound != nil:
+			return cmp.Or(unsound, err)
 		case len(status.Alarms) > 0:
 			return exit.Status(exit.Alarm)
 		case check:
-			p := progress.Start("checking the store")
-			_, err := ask(a, ops.Verify)
-			p.Stop()
 			// While edits are missing, a peer's word cannot be checked, so that even its own edits count as local-only.
 			missing := slices.ContainsFunc(status.Doubts, func(d keystead.Doubt) bool { return d.Reason != keystead.DoubtUnvouched })
 			if missing && status.LocalOnly == status.Unchecked {
-				return cmp.Or(err, describe.Unshown(status))
+				return describe.Unshown(status)
 			}
-			return cmp.Or(err, localOnly(status), describe.UnsentRemovals(status), describe.Unshown(status), failingBackups(status))
+			return cmp.Or(localOnly(status), describe.UnsentRemovals(status), describe.Unshown(status), failingBackups(status))
 		}
 		return nil
 	})
@@ -85,12 +87,14 @@ func (a *app) erasedDays() int {
 	return int(math.Ceil(left.Hours() / 24))
 }
 
-func (a *app) printStatus(s keystead.Status) {
+func (a *app) printStatus(s keystead.Status, checkFailed bool) error {
+	findings, err := ask(a, ops.Findings)
+	isUnanswered := func(f keystead.Finding) bool { return isAnnouncement(f) && !f.Acknowledged }
 	running := "not running"
 	if a.client.ViaDaemon() {
 		running = "running, " + prose.When(!s.Locked, "un") + "locked"
 	}
-	a.line("%s", describe.Verdict(s))
+	a.line("%s", describe.Verdict(s, describe.Besides{CheckFailed: checkFailed, Notices: slices.ContainsFunc(findings, isUnanswered)}))
 	a.line("")
 	a.line("device:     %s (%s)", s.Device, s.Standing)
 	a.line("daemon:     %s", running)
@@ -114,10 +118,11 @@ func (a *app) printStatus(s keystead.Status) {
 		a.line("")
 		describe.WriteFinding(&a.out, f)
 	}
+	a.printMembership(findings)
+	return err
 }
 
-func (a *app) printMembership() error {
-	findings, err := ask(a, ops.Findings)
+func (a *app) printMembership(findings []keystead.Finding) {
 	findings = slices.DeleteFunc(findings, func(f keystead.Finding) bool {
 		return !isAnnouncement(f) || f.Remedy == keystead.RemedyNoteSigner || time.Since(f.Last) > describe.RecentMembership
 	})
@@ -125,7 +130,6 @@ func (a *app) printMembership() error {
 		a.line("")
 	}
 	prose.WriteTable(&a.out, findings, describe.MembershipRow)
-	return err
 }
 
 // printWaiting lists what is waiting for the owner or for a peer.

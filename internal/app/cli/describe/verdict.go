@@ -8,9 +8,15 @@ import (
 	"keystead.example/keystead/internal/app/cli/prose"
 )
 
+// Besides is what `status` reports that a Status lacks.
+type Besides struct {
+	CheckFailed bool // it has read the whole store, and not found it sound
+	Notices     bool // one waits for the owner's answer
+}
+
 // Verdict is the first line of `status`: the gravest thing that the device knows, and one next step.
 // It says "ok" only if the lines below it ask nothing of the owner. It cannot vouch for edits that it has not heard of.
-func Verdict(s keystead.Status) string {
+func Verdict(s keystead.Status, b Besides) string {
 	isPeer := func(d keystead.Device) bool { return !d.Self && d.State == keystead.Paired }
 	isUntold := func(d keystead.Device) bool { return d.State == keystead.Removed && len(d.Pending) > 0 }
 	isInQuestion := func(d keystead.Device) bool {
@@ -21,6 +27,8 @@ func Verdict(s keystead.Status) string {
 		return fmt.Sprintf("ALARM: %s open; see below what is safe and what to do", prose.Count(len(s.Alarms), "alarm"))
 	case s.Fault != "":
 		return "FAILING: this device cannot save; run `keystead doctor`"
+	case b.CheckFailed:
+		return "FAILING: the check of the store failed; see the error"
 	case s.Standing != keystead.Paired:
 		return fmt.Sprintf("attention: this device is %s, and does not sync; see `keystead devices`", s.Standing)
 	case len(s.Doubts) > 0:
@@ -33,6 +41,8 @@ func Verdict(s keystead.Status) string {
 		return "waiting: not every device has heard of a removal or of new keys; sync here and there"
 	case len(s.Unconfirmed) > 0 || s.NeedsRoll || slices.ContainsFunc(s.Devices, isInQuestion):
 		return "attention: a change of devices needs your word; see `keystead devices`"
+	case b.Notices:
+		return "attention: a notice waits for your answer; see `keystead forks --all`"
 	case s.Conflicts > 0:
 		return fmt.Sprintf("attention: %s in conflict, with no value lost; see `keystead conflicts`", prose.Count(s.Conflicts, "record"))
 	case s.BackupTrouble != "":
