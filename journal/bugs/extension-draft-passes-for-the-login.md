@@ -13,4 +13,4 @@ At a host that had only a sibling's login, the draft hid that. After a form was 
 
 **Not taken.** A draft without an address would be offered nowhere, though it may be the only copy of a password that the site has taken.
 
-**Test.** `TestADraftIsNeverTakenForTheLogin`, and `changeAPassword` in `TestTheExtension`. Both failed before the fix.
+**Test.** `TestADraftIsNeverTakenForTheLogin`, `TestALoginThatIsOnlyHeldGetsANotice`, and `changeAPassword` in `TestTheExtension`. Each failed before the fix.

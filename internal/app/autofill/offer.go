@@ -143,6 +143,9 @@ func uuidOf(text string) string {
 // IsSibling reports whether it was saved for another host than the page's.
 func (o Offer) IsSibling() bool { return o.Record.SavedFor != "" }
 
+// IsOwn reports whether it is neither a sibling's nor a draft. If any offer is, the first is.
+func (o Offer) IsOwn() bool { return !o.IsSibling() && !isDraft(o.Record) }
+
 // Login returns the name to sign in with.
 func (o Offer) Login() string { return cmp.Or(o.Fields["username"], o.Fields["email"]) }
 

@@ -50,7 +50,7 @@ func (v vault) getLogins(c call) (fields, error) {
 		return nil, err
 	}
 	entries := entriesOf(offers, time.Now())
-	if (len(entries) == 0 || offers[0].IsSibling()) && autofill.MayLack(v.ctx, v.client) {
+	if (len(entries) == 0 || !offers[0].IsOwn()) && autofill.MayLack(v.ctx, v.client) {
 		entries = slices.Insert(entries, 0, noticeOf(unsure))
 	}
 	if len(entries) == 0 {
