@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"crypto/ed25519"
 	"crypto/rand"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server/mailbox"
+	"keystead.example/keystead/internal/sync/exchange"
 	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
@@ -219,4 +221,32 @@ func TestReceiptIsSharedAfterAReconnection(t *testing.T) {
 		}
 	}
 	t.Fatal("the receipt was not passed on")
+}
+
+// A mailbox that has moved has a connection for each edition, and their answers can cross.
+func TestAnAnswerIsHeldOnlyAgainstWhatCameBeforeItsRequest(t *testing.T) {
+	for name, crossed := range map[string]bool{"the answers cross": true, "the mailbox goes back": false} {
+		r, d := newRig(t, 2)
+		box, x := newPostbox(d[0]), exchange.New(d[0].Replica, rand.Reader)
+		_, key, _ := ed25519.GenerateKey(nil)
+		deposit := func(boxes *mailbox.Boxes, counter uint64) {
+			r.answer(boxes, box.path, &wire.CheckIn{Slot: wire.NewSlot(key, box.path.Channel, counter, []byte("head"))})
+		}
+		ask := func(boxes *mailbox.Boxes) (take func()) {
+			conn := x.Mailbox(box.path, crypt.Secret{})
+			reply := r.answer(boxes, box.path, conn.Read(false, false)).(*wire.CheckedIn)
+			return func() { r.ok(conn.TakeAnswer(reply).Err) }
+		}
+		deposit(box.Boxes, 1)
+		slow := ask(box.Boxes)
+		deposit(box.Boxes, 2)
+		if ask(box.Boxes)(); !crossed {
+			restored := r.boxes(box.path)
+			deposit(restored, 1)
+			slow = ask(restored)
+		}
+		if slow(); (d[0].Replica.Boxes.Box(box.path.Channel).Setback == nil) != crossed {
+			t.Errorf("%s: the mailbox is taken to have lost data: %t", name, crossed)
+		}
+	}
 }
