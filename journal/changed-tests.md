@@ -1368,7 +1368,9 @@ These follow [new wording](fewer-words.md), and have had no second reader. No ex
 
 ## A month's ration
 
-`TestOneAddressCannotUseUpAPublicServersMonth` was expected to fail on any server with no token. It now wants [the ration](bugs/one-address-uses-up-a-month-or-a-small-disk.md) on a server of a published list, and none on a household's, where it had stalled plain use. That is narrower. It has had no second reader.
+`TestOneAddressCannotUseUpAPublicServersMonth` was expected to fail on any server with no token. It now wants [the ration](bugs/one-address-uses-up-a-month-or-a-small-disk.md) on a server of a published list, and none on a household's, where it had stalled plain use. That is narrower.
+
+A second model, which did not write the change, has read it. The test is sound for what it now claims, but it is not as strict, and the bug stands for a server that follows no list. So the bug is open again, with `TestOneAddressCannotUseUpTheMonthOfACrowd` expected to fail. That asks for the ration only once a thousand sites have used the server, so it does not contradict the household's case.
 
 ## Two more backups that must open no deposit
 

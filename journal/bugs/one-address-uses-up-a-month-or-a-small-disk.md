@@ -1,6 +1,6 @@
 # One address can use up a month's traffic, and could fill a small disk
 
-State: fixed
+State: open
 
 **Found by** a model's reading of the manual, which gave both as limits.
 
@@ -12,10 +12,13 @@ The manual's "two weeks" to fill a store were from before [an earlier fix](S5-on
 **Tried for the month, and undone.** On any server with no token, a site got a quarter of the cap at full speed, and then an eighth a month or 10 kB a second.
 A household's own server was then slowed with three quarters of its cap unused, and nothing told the owner. A case in which devices use up a small cap no longer reached it. A server cannot tell its owner's address from a greedy one.
 
-**Fixed: the month.** The same ration, but only on a server that joins a pool or follows a published list. Such a one knows that it is there for strangers, and their devices have other servers. A household's guard is its token, which `daemon --serve` always has.
+**Fixed: the month, on a published list.** The same ration, but only on a server that joins a pool or follows a published list. Such a one knows that it is there for strangers, and their devices have other servers. A household's guard is its token, which `daemon --serve` always has.
 Counting the addresses that a server has seen would need no flag, but a household's phones have many. A public server that follows no list has no ration, and a restart renews each.
 
 **Tests.** `TestAnAddressGetsAPartOfTheDiskThatThereIs`, `TestASiteIsHeldToItsRationAndOthersAreNot`, and `TestOneAddressCannotUseUpAPublicServersMonth`, which failed before. Its public server is now one on a list, and it also holds that a household's is not slowed.
+
+**Open: a server with no token that follows no list.** That is any server on a list that is kept by hand, and the guide's own `both`, if given a cap. On the real programs, with a cap of 40 MB, one address that sent attachments had used 39.4 MB after five, and everybody was refused. With `--follow` it was held at 9.8 MB.
+It is no limit in the rules' sense, since a server that many sites use can tell that it is no household's. `TestOneAddressCannotUseUpTheMonthOfACrowd` is expected to fail.
 
 **What no ration covers.**
 
