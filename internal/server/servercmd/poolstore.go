@@ -100,8 +100,9 @@ func (k *keeper) catchUp() error {
 	if err == nil {
 		err = list.MayReplace(k.signed)
 	}
-	if err == nil && list.Signed() {
+	if err == nil && list.Signed() && list.Signature != k.signed.Signature {
 		k.signed = list
+		k.pool.CatchUp(list, k.Now())
 	} else if err != nil && !errors.Is(err, serverlist.ErrOlder) {
 		return fmt.Errorf("%s: %w", k.file(listcopy.File), err)
 	}

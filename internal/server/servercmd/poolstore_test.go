@@ -1,0 +1,123 @@
+package servercmd
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"keystead.example/keystead/internal/knownbug"
+	"keystead.example/keystead/internal/proto/serverlist"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/server"
+	"keystead.example/keystead/internal/server/listcopy"
+	"keystead.example/keystead/internal/server/pool"
+)
+
+func TestARestoredKeeperGoesOnFromTheEditionThatItIsGiven(t *testing.T) {
+	t.Parallel()
+	dir, now, operator := t.TempDir(), time.Now(), newKey()
+	start := func() (k *keeper, stop func()) {
+		k = &keeper{PoolOptions: PoolOptions{
+			Dir: dir, URL: "http://pool.example/", ProbeEvery: time.Minute, Logger: slog.New(slog.DiscardHandler), Now: func() time.Time { return now },
+		}, metrics: newKeeperMetrics(newRegistry())}
+		stop = must(k.open(&net.TCPAddr{}))
+		must(0, k.publish())
+		return k, stop
+	}
+	k, stop := start()
+	charter := k.charter.Clone()
+	charter.SignCharter(must(server.ReadKey(k.file(publisherFile))), publicHalf(k.key), map[string]serverlist.Operator{"acme": {Key: publicHalf(operator)}}, false)
+	must(0, replaceFile(k.file(charterFile), charter.Marshal()))
+	must(0, k.readOrders())
+	admit := func(key wire.Key, host string, vouched, leaving bool) {
+		now = now.Add(time.Second)
+		r := pool.Registration{
+			Pool: charter.Charter.Publisher, Time: now, Key: key, Addrs: []string{host + ".example:443", host + ".example:7443"},
+			Roles: []wire.Role{wire.Mailbox, wire.Relay}, Can: []string{serverlist.Editions, serverlist.Gateway}, Size: 1, Leaving: leaving,
+		}
+		if vouched {
+			r.Operator, r.Vouch = "acme", serverlist.Vouch(operator, key)
+		}
+		must(0, k.pool.Admit(r, &pool.Report{Addrs: r.Addrs, Passed: r.Addrs, Network: host}, now))
+	}
+	var keys []wire.Key
+	for i := range 9 {
+		if keys = append(keys, publicHalf(newKey())); i < 5 {
+			admit(keys[i], fmt.Sprint("early", i), i == 0, false)
+		}
+	}
+	must(0, k.publish())
+	backup := must(os.ReadFile(k.file(historyFile)))
+
+	// After the backup anchors are named, and servers join, move, lie and leave.
+	for i := 5; i < len(keys); i++ {
+		admit(keys[i], fmt.Sprint("late", i), i < 7, false)
+	}
+	admit(keys[1], "moved", false, false)
+	k.pool.Convict(keys[2])
+	admit(keys[8], "late8", false, true)
+	now = now.Add(8 * 24 * time.Hour)
+	must(0, k.publish())
+	latest := k.signed
+	if stop(); latest.CountAnchors() != [4]int{0, 1, 1, 1} {
+		t.Fatalf("the list is %s", latest.Marshal())
+	}
+	must(0, os.WriteFile(k.file(historyFile), backup, 0o600))
+	must(0, os.WriteFile(k.file(listcopy.File), latest.Marshal(), 0o600))
+	k, stop = start()
+	defer stop()
+	next := k.signed
+	if next.CountAnchors() != latest.CountAnchors() {
+		t.Errorf("the anchors that have ended, and those of each group, were %v and are %v", latest.CountAnchors(), next.CountAnchors())
+	}
+	if !slices.Equal(next.Mailboxes, latest.Mailboxes) || !slices.Equal(next.Relays, latest.Relays) || !slices.Equal(next.Retiring, latest.Retiring) {
+		t.Errorf("after %s comes %s", latest.Marshal(), next.Marshal())
+	}
+	if old := k.pool.Find(keys[0]); old.State(now) != pool.Serving || !next.Can(wire.Relay, keys[5], serverlist.Gateway) {
+		t.Errorf("a server has lost its age or its gateway: %s", next.Marshal())
+	}
+}
+
+func TestARestoredKeeperCatchesUpByItself(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	k := keep(t, PoolOptions{Dir: dir, AllowPrivate: true})
+	join := func(o Options) wire.Key {
+		o.Role, o.Key = wire.Mailbox, newKey()
+		k.post("join", k.wish(o.Key, wire.Mailbox, launch(t, o).entry.Addr))
+		return publicHalf(o.Key)
+	}
+	lists := func(key wire.Key) func(*serverlist.List) bool {
+		return func(l *serverlist.List) bool { _, listed := l.Find(wire.Mailbox, key); return listed }
+	}
+	k.await(t, "a mailbox", lists(join(Options{})))
+	backup := must(os.ReadFile(filepath.Join(dir, historyFile)))
+	late := join(Options{})
+	latest := k.await(t, "a second", lists(late))
+	k.stop()
+
+	must(0, os.WriteFile(filepath.Join(dir, historyFile), backup, 0o600))
+	var port string // The charter has the earlier one.
+	notePort := func(_ []string, a slog.Attr) slog.Attr {
+		if a.Key == "listen" {
+			port = a.Value.String()
+		}
+		return a
+	}
+	k = keep(t, PoolOptions{Dir: dir, AllowPrivate: true, Logger: slog.New(slog.NewTextHandler(io.Discard, &slog.HandlerOptions{ReplaceAttr: notePort}))})
+	k.url = "http://" + port
+	holder := Options{Dir: t.TempDir(), Follow: fmt.Sprintf("http://%s/#%x", port, k.publisher)}
+	must(0, os.WriteFile(filepath.Join(holder.Dir, listcopy.File), latest.Marshal(), 0o600))
+	var wrong error
+	if next := k.await(t, "a third, which hands on the latest edition", lists(join(holder))); !lists(late)(next) {
+		wrong = errors.New("its next edition lacks a mailbox that the latest had")
+	}
+	knownbug.Shows(t, "a-restored-keeper-signs-before-it-has-caught-up", wrong)
+}
