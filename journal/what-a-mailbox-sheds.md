@@ -73,4 +73,4 @@ Deriving the tickets' keys from the server's own would end this fault. It was no
 - **Lost tickets miss 10 s and 30 s.** Resets and refusals take about 40% of the core and keep the reader behind, which holds handshakes to their slow pace. The connections that wait for those fill the mailbox.
   Each returning device dials all its mailboxes, where one or two would do.
 - **The slow disk misses 5 s, and the disk is not the cause.** With a fast one the p99 is 4.2 s: a device deposits the edit that it brings only when its muster has ended, and its absent peer has had time to answer.
-  The trial that does not wait made no more check-ins. It is not built for real devices, and in a vault whose devices all return its deposit would be wasted.
+  The trial that does not wait made no more check-ins. In a vault whose devices all return its deposit is wasted: [the same in real devices](../lab/trials/real-devices-deposit-in-the-muster.patch) raised a simulated return from 68.6 to 73.8 kB, past the 70 of `TestAReturnStaysCheap`, and was not taken. Its gain there was not measured.

@@ -164,6 +164,11 @@ func (d *device) startStandby() {
 	d.standingBy = (lacks || d.due(d.roundAt+tuning.RoundLimit)) && (!d.crowded() || d.due(d.lateAt+tuning.CalmAfter))
 }
 
+// needsRelay reports whether a further relay goes on standby ahead of the mailboxes.
+func (d *device) needsRelay(p *path) bool {
+	return p.Role == wire.Relay && d.due(d.roundAt+2*tuning.RoundLimit) && (p.wanted || !d.allAnswered() || d.behind() || d.anyPeer(d.owes))
+}
+
 func (d *device) conditions() routes.Conditions {
 	c := routes.Conditions{Health: make([]routes.Health, len(d.paths)), Follow: d.search, Standby: d.standingBy || d.returning}
 	c.Slow = d.patience() > tuning.LiveFor || d.slow() && d.strained() || d.crowdUntil != 0 && !d.due(d.crowdUntil)
@@ -208,7 +213,7 @@ func (d *device) choosePaths() {
 		p := &d.paths[c.Route]
 		hunted := d.hunts(c) && d.anyPeer(func(p *peer) bool { return !isHere(p) })
 		early := p.Role == wire.Mailbox && (p.open && p.leased && (p.answered || d.hunt.Deadline() != 0) || hunted)
-		return c.Standby && !d.standingBy && !early
+		return c.Standby && !d.standingBy && !early && !d.needsRelay(p)
 	})
 	if reach != d.reach && (d.muster == nil || d.ramp.Over()) {
 		d.stateReach(reach)

@@ -50,7 +50,7 @@ type outage struct {
 }
 
 func (dl *dialler) pathDeadlines() []time.Duration {
-	return []time.Duration{dl.hunt.Deadline(), dl.visitEnds, dl.sweepUntil, dl.searchEnds, dl.crowdUntil, dl.trustUntil, clock.After(dl.trustUntil, tuning.RoundLimit), clock.After(dl.s.links.LateAt, tuning.LateFor), dl.calmAt(), dl.fourthMailboxAt(), dl.standbyAt(), dl.hedgeAt(), dl.muteAt(), dl.turnAt, dl.outer.Deadline(), clock.After(dl.cutOff, tuning.CallSilent)}
+	return []time.Duration{dl.hunt.Deadline(), dl.visitEnds, dl.sweepUntil, dl.searchEnds, dl.crowdUntil, dl.trustUntil, clock.After(dl.trustUntil, tuning.RoundLimit), clock.After(dl.s.links.LateAt, tuning.LateFor), dl.calmAt(), dl.fourthMailboxAt(), dl.standbyAt(), dl.relaysDueAt(), dl.hedgeAt(), dl.muteAt(), dl.turnAt, dl.outer.Deadline(), clock.After(dl.cutOff, tuning.CallSilent)}
 }
 
 // fourthMailboxAt is when a vault without relays adds a mailbox. Vaults are spread evenly.
@@ -218,7 +218,7 @@ func (dl *dialler) wantedLinks() (want []*link.Link) {
 		if choice.Standby && slices.ContainsFunc(choices, func(c routes.Choice) bool { return c.Route == choice.Route && !c.Standby }) {
 			continue
 		}
-		if choice.Standby && !dl.standingBy && !dl.standsByEarly(l, choice.Rank) {
+		if choice.Standby && !dl.standingBy && !dl.standsByEarly(l, choice.Rank) && !dl.needsRelay(l) {
 			continue
 		}
 		l.Rank, l.Spare, l.Outer = choice.Rank, choice.Spare, choice.Outer()

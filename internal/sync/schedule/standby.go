@@ -21,6 +21,16 @@ import (
 // standbyAt is when a device that has found all its peers goes on standby.
 func (dl *dialler) standbyAt() time.Duration { return dl.s.round.roundAt + tuning.RoundLimit }
 
+// relaysDueAt is when a crowd stops holding back the further relays, after an outage. What is left of the 30 seconds is for meeting there.
+func (dl *dialler) relaysDueAt() time.Duration { return dl.standbyAt() + tuning.RoundLimit }
+
+// needsRelay reports whether a further relay goes on standby ahead of the mailboxes, since the usual servers have not brought agreement in time.
+// They may be the cause of what looks like a crowd. One that has been opened for this stays, as a peer may still need it.
+func (dl *dialler) needsRelay(l *link.Link) bool {
+	s := dl.s
+	return l.Role == wire.Relay && s.clock.Passed(dl.relaysDueAt()) && (l.Wanted || !s.allAnswered() || s.peers.Any(s.peers.Outstanding))
+}
+
 // calmAt is when a device that has put off standby for a crowd looks again. If that timer is late too, the crowd is still there.
 func (dl *dialler) calmAt() time.Duration {
 	if dl.standingBy || !dl.ramp.Over() || dl.trustUntil != 0 || !dl.s.clock.Passed(dl.standbyAt()) {
