@@ -21,6 +21,9 @@ Within a short run, a hung mailbox and a slow one with word of a removal look al
 
 **Considered too.** Going ahead after 10 s once enough mailboxes have answered for a `sync` to count. A removal that had reached only the slow one would then be missed, if that took 10 to 20 s. That would trade a secret for time.
 
+**A second reading,** by a model that ran nothing: this meets the test for [a limit](../limits.md). Within a short run the two mailboxes give the same bytes, and the other rule was shown to give a removed device a password.
+The run fails and says so, the default timeout mends it, and promise 5 allows 30 s.
+
 **Fix of the rest.** After a step that was held up, the round waits for the answer.
 
 **Failed fixes.** Shortening the wait only for a vault that is not connected missed the command, which connects first.

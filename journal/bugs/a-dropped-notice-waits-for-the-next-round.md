@@ -21,4 +21,7 @@ By an estimate, reading three mailboxes every 26 s would pass the idle budget.
 **Considered.** A count of notices in the answer to a Ping, as a lease has. But an idle connection is tested by the kernel, for half a Ping's bytes, and a mailbox that hides a notice can hide it from the count too.
 So that would cure only a liar that turns honest without a restart. Nothing was built. The same holds for the lease's own count.
 
+**A second reading,** by a model that ran nothing: this is no limit, and stays open. The bytes are the same, but the device can ask again, and the second row brings the edit in 12 minutes, not six hours.
+Only the 30 s is out of reach within the idle budget, and that rests on an estimate.
+
 **Test.** `known/dropped-notice`, expected to fail. It had used a frozen mailbox, which never stored the deposit, so that no fix could have passed it.

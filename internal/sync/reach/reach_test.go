@@ -90,7 +90,8 @@ func visits(v *Visitor, f *Facts, m *Memory, while time.Duration) (n int) {
 	return n
 }
 
-func TestASilentPeerCostsEachMailboxOneReadAnHour(t *testing.T) {
+func TestASilentPeerCostsSixReadsAnHour(t *testing.T) {
+	const most = 20 * 6 // not by the package's own pace, which could then grow unseen
 	for _, outer := range []int{1, 2, 6} {
 		v, f, m := new(Visitor), calm(Peer{SpokeAt: today, Away: true}), &Memory{ReadAt: today, WroteAt: today}
 		reads, all := make([]int, outer), 0
@@ -103,7 +104,7 @@ func TestASilentPeerCostsEachMailboxOneReadAnHour(t *testing.T) {
 				}
 			}
 		}
-		if all > 20*turns || slices.Min(reads) < 20*turns/outer-1 {
+		if all > most || slices.Min(reads) < most/outer-1 {
 			t.Errorf("%d mailboxes were read %v times", outer, reads)
 		}
 	}
