@@ -8,7 +8,10 @@ import (
 )
 
 // FieldPasskey holds a passkey's private key, under KeePassXC's name for that.
-const FieldPasskey = "KPEX_PASSKEY_PRIVATE_KEY_PEM"
+const FieldPasskey = PasskeyPrefix + "PRIVATE_KEY_PEM"
+
+// PasskeyPrefix begins the name of each field of a passkey.
+const PasskeyPrefix = "KPEX_PASSKEY_"
 
 // openFields are shown without being asked for, also with a number after them.
 var openFields = []string{

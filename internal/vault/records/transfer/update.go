@@ -107,6 +107,12 @@ func governs(c codec.Cell) bool {
 	return c.Key[0] == codec.TagField && site.Governs(c.Key[1:], c.Value)
 }
 
+// tellsAccount reports whether a cell says whose the record's secrets are, as each part of a passkey does. If it is a conflict,
+// an update of the others would pair one account's name with another's secret.
+func tellsAccount(c codec.Cell) bool {
+	return c.Key == fieldKey("username") || strings.HasPrefix(c.Key, fieldKey(records.PasskeyPrefix))
+}
+
 func (c comparison) run() {
 	d, purged, changesFilling := &c.diff, c.heads.HistoryPurged(), false
 	var repairs []codec.Cell
@@ -150,7 +156,7 @@ func (c comparison) run() {
 			return contested
 		})
 	}
-	if len(d.updates)+len(d.rivals) > 0 && (changesFilling || elsewhere != nil) {
+	if len(d.updates)+len(d.rivals) > 0 && (changesFilling || elsewhere != nil || slices.ContainsFunc(d.rivals, tellsAccount)) {
 		d.updates, d.rivals = nil, append(d.rivals, d.updates...)
 		for _, address := range elsewhere {
 			if !slices.ContainsFunc(d.rivals, func(o codec.Cell) bool { return o.Key == address.Key }) {

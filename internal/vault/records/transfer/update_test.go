@@ -362,3 +362,17 @@ func TestExportsInAnyOrder(t *testing.T) {
 		}
 	})
 }
+
+// The third export's account is one that the record has had, and so a conflict. Its secret is new.
+func TestASecretDoesNotGoInWithoutItsAccount(t *testing.T) {
+	for account, secret := range map[string]string{"username": "password", "KPEX_PASSKEY_USER_HANDLE": records.FieldPasskey} {
+		d := recordstest.NewDevice(t, 1)
+		d.Load(item(10, "same", account, "ann", secret, "ann's first"))
+		wantOutcome(d, transfer.Updated, item(20, "same", account, "bob", secret, "bob's"))
+		wantOutcome(d, transfer.Conflicted, item(30, "same", account, "ann", secret, "ann's second"))
+		r := recordstest.Must(d.Get("bank"))
+		recordstest.Equal(t, "the current pair", []string{r.Fields[account], r.Fields[secret]}, []string{"bob", "bob's"})
+		recordstest.Equal(t, "the file's secret is kept", recordstest.Remembers(d.State, "ann's second"), true)
+		recordstest.Equal(t, "and is a conflict", slices.Contains(r.Conflicts, secret), true)
+	}
+}
