@@ -1,6 +1,7 @@
 package keystead
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -27,10 +28,12 @@ const (
 	RetirementConfirmed Retirement = "confirmed"
 )
 
+var errLeaverUnread = errs.Also(errors.New("this device has read too few mailboxes, which may have edits that the other left there"), errs.ErrUnreached)
+
 // Retire hands this device's part over, asks to be removed, waits for another device to sign that, and erases the folder.
 // It returns the device that has taken over, and the vault is then closed. Ask the owner first. It needs the vault unlocked.
 //
-// The other device must be unlocked, and be no browser. If it has not answered when ctx ends, the error is ErrRetiring: the request
+// The other device must be unlocked, reach the mailboxes, and be no browser. If it has not answered when ctx ends, the error is ErrRetiring: the request
 // stands, and saves are refused until CancelRetiring. It is safe to interrupt at any point, and to call again. If a crash
 // comes while the folder is being erased, the next Open finishes that, and fails with ErrNoVault.
 //
@@ -53,7 +56,8 @@ func (v *Vault) CancelRetiring() error {
 
 // ConfirmRetirement takes the owner's word that he retired a device himself, so that nothing counts as known to it. Ask him first, and
 // default to no. It confirms the removal too, and works while locked. It holds on this device, and on those that this one pairs later.
-// RemoveDevice takes it back, on all devices. For a device that is still paired, the error says why this one has not removed it.
+// RemoveDevice takes it back, on all devices. For a device that is still paired, the error says why this one has not removed it:
+// ErrUnreached if it has yet to read the mailboxes, as a Sync does while it is unlocked.
 func (v *Vault) ConfirmRetirement(nameOrID string) error {
 	if err := v.driver.Do(func(*core.Core) error { return nil }); err != nil { // The step signs a removal that is due.
 		return err
@@ -65,9 +69,7 @@ func (v *Vault) ConfirmRetirement(nameOrID string) error {
 		}
 		m := c.Replica.Strangers.Find(id)
 		if m.Paired() {
-			if err := c.Replica.CannotTakeOver(m); err != nil {
-				return err
-			}
+			return cmp.Or(c.Replica.CannotTakeOver(m), errLeaverUnread)
 		}
 		return c.Replica.Eraser.ConfirmRetirement(m)
 	})

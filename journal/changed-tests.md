@@ -1385,3 +1385,8 @@ Their backups are now written by a copy with new keys, of which no device has he
 ## Filling puts off auto-lock
 
 `TestLookupsDoNotPutOffAutoLock` stated the rule that [has changed](unlocking.md#filling-and-auto-lock). It now holds only for look-ups that fill nothing in, which is weaker by design. Two new tests want filling to put it off, and only for eight hours. It has had no second reader.
+
+## An heir that crashes before it signs
+
+`retire-by-turns` asked B for its members right after `crash B 2`. B had signed in its unlock, so that passed before the crash came. B now [reads first](bugs/a-restored-request-to-retire-is-answered.md), and the script stopped with "B is not running".
+It now asks at the end of the same minute, and crashes B once more after the signature. It has had no second reader.

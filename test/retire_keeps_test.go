@@ -151,3 +151,44 @@ func testALeaverFirstReadsWhatItHadLeft(t *testing.T) {
 	leaver.Connect()
 	w.eventuallyShows(heir, "bank", "left")
 }
+
+// The request may be one that a restore has brought back, and only the mailboxes could show that.
+func TestAnHeirFirstReadsTheMailboxes(t *testing.T) { virtual(t, testAnHeirFirstReadsTheMailboxes) }
+
+func testAnHeirFirstReadsTheMailboxes(t *testing.T) {
+	w := newWorld(t, 1, 1)
+	all := w.fleet(2)
+	leaver, heir := all[0], all[1]
+	w.converge(all...)
+	w.ok(heir.Close())
+	w.refuses(w.retire(leaver), keystead.ErrRetiring)
+
+	list, err := serverlist.Parse(w.list)
+	w.ok(err)
+	var down atomic.Bool
+	down.Store(true)
+	dial := heir.options.Network.Dial
+	heir.options.Network.TCPOnly = true
+	heir.dialBy(func(ctx context.Context, network, addr string) (net.Conn, error) {
+		if down.Load() && addr == list.Mailboxes[0].Addr {
+			return nil, syscall.ECONNREFUSED
+		}
+		return dial(ctx, network, addr)
+	})
+	w.reopen(heir)
+	heir.Connect()
+	w.declines(leaver, heir, "too few mailboxes")
+
+	w.ok(heir.Close())
+	heir.options.Network.NoServers = true
+	w.reopen(heir)
+	heir.Connect()
+	w.declines(leaver, heir, "too few mailboxes")
+
+	w.ok(heir.Close())
+	down.Store(false)
+	heir.options.Network.NoServers = false
+	w.reopen(heir)
+	heir.Connect()
+	w.ok(w.retire(leaver))
+}

@@ -13,6 +13,6 @@ The NAS and a third device then showed the old password with exit 0, and held no
 
 **The price.** A device whose mailboxes are gone for good, or that is set to use no servers, must reach them or be given another list before it can retire.
 
-**What stays.** [A request that was in the image](a-restored-request-to-retire-is-answered.md).
+**Since then** [the heir reads them too](a-restored-request-to-retire-is-answered.md). This check stays for the slots of earlier keys, which no heir reads, and to tell the owner at once.
 
 **Test.** `TestALeaverFirstReadsWhatItHadLeft` fails without the fix.

@@ -46,9 +46,10 @@ func (a *app) retireCmd() *cobra.Command {
 	})
 	cmd.Long = `Hand this device's part to another, leave the vault, and erase this folder.
 
-Another device signs the removal, once it is unlocked and has all that this one
-holds. Nothing is erased before that. The command can be stopped at any point,
-and run again. Afterwards run "keystead devices confirm NAME" on each other device.`
+Another device signs the removal, once it is unlocked, has all that this one
+holds, and has read the mailboxes. Nothing is erased before that. The command
+can be stopped at any point, and run again.
+Afterwards run "keystead devices confirm NAME" on each other device.`
 	yesFlag(cmd, &yes)
 	cmd.Flags().BoolVar(&cancel, "cancel", false, "take back a request that has not been answered")
 	cmd.Flags().DurationVar(&timeout, "timeout", 30*time.Second, "wait this long for another device")

@@ -36,11 +36,8 @@ func (d *Driver) AskToRetire() error {
 
 // hasReadSlots counts those of earlier keys too. A peer's answer does not stand in for a mailbox here, as it does for a sync.
 func (d *Driver) hasReadSlots(c *core.Core) bool {
-	read, counted := c.Scheduler.LastVerdict().Read, c.Replica.Editions.Servers()
-	if counted == nil { // Beside a list, nothing counts as left in the owner's own mailboxes.
-		counted = c.Replica.Places.AllServers()
-	}
-	if counted != nil && len(counted.Mailboxes) > 0 && read.Got == 0 { // A round that is set to use no servers needs none.
+	read := c.Scheduler.LastVerdict().Read
+	if c.Scheduler.LeavesInMailboxes() && read.Got == 0 { // A round that is set to use no servers needs none.
 		return false
 	}
 	return read.Enough() && !slices.ContainsFunc(c.Replica.Places.Abandoned(), func(a *places.Abandoned) bool { return !a.Read })

@@ -3,6 +3,7 @@ package schedule
 import (
 	"time"
 
+	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/schedule/link"
 	"keystead.example/keystead/internal/sync/schedule/tuning"
 	"keystead.example/keystead/internal/vault/members/membership"
@@ -17,6 +18,9 @@ type upkeep struct {
 	upkeepAt, checkpointAt time.Duration
 	roomAt                 time.Duration // when to look again at a disk that has no room for attachments
 	wasAside               bool          // work was set aside at the last Flush
+
+	// leaversRead says, for each request to retire that this device could answer, when it began to read the mailboxes.
+	leaversRead map[format.Hash]time.Duration
 }
 
 func (s *Scheduler) doUpkeep() {
@@ -36,9 +40,7 @@ func (s *Scheduler) doUpkeep() {
 			s.upkeepAt = s.clock.Now + time.Hour
 		}
 	}
-	for _, id := range s.replica.AnswerRetirements() {
-		s.Dismiss(id)
-	}
+	s.answerRetirements()
 	// Each upkeep starts the hour above afresh, whereas the sponsor's counts from its last word.
 	if left := s.replica.Newcomers.SponsorWaitLeft(); left > 0 {
 		s.clock.Sooner(&s.upkeepAt, left+time.Second)

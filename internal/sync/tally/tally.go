@@ -61,9 +61,10 @@ func (p Place) count(pass func(Mailbox) bool) (n int) {
 	return n
 }
 
+// Reads counts those that have been read.
 // Beyond the usual mailboxes an author leaves only word of a backlog. A reader is then behind that author, unless the
 // author has forgotten it. So such a mailbox must not stand in for a usual one.
-func (p Place) reads() Count {
+func (p Place) Reads() Count {
 	read := Count{Place: p.counted()}
 	read.Needed = ToRead(len(read.Place))
 	for rank, m := range p {
@@ -141,7 +142,7 @@ type Peer struct {
 
 // spokenFor reports whether the peer has answered, or the mailboxes have for it.
 func (p Peer) spokenFor() bool {
-	return p.Answered || p.HasSlot && !slices.ContainsFunc(p.Places, func(place Place) bool { return !place.reads().Enough() })
+	return p.Answered || p.HasSlot && !slices.ContainsFunc(p.Places, func(place Place) bool { return !place.Reads().Enough() })
 }
 
 // Round is all that a sync has heard.
@@ -188,9 +189,9 @@ func (v Verdict) Reached() bool { return v.Heard && len(v.Missing) == 0 }
 func Judge(r Round) (v Verdict) {
 	answered := slices.ContainsFunc(r.Peers, func(p Peer) bool { return p.Answered })
 	// After three days switched off, all of a device's peers look stale. That must not excuse it from reading.
-	v.Heard = r.Current.anyRead() && r.Current.reads().Enough() || slices.ContainsFunc(r.Peers, Peer.spokenFor)
+	v.Heard = r.Current.anyRead() && r.Current.Reads().Enough() || slices.ContainsFunc(r.Peers, Peer.spokenFor)
 	// With no known peer it reads as many, since the paper key may have added one.
-	v.Heard, v.Read = v.Heard || len(r.Peers) == 0 && !r.HasServers, r.Current.reads()
+	v.Heard, v.Read = v.Heard || len(r.Peers) == 0 && !r.HasServers, r.Current.Reads()
 	v.Silence = !answered && !r.Current.anyRead() && !slices.ContainsFunc(r.Current, func(m Mailbox) bool { return m.Convicted })
 	for _, p := range r.Peers {
 		v.Silence = v.Silence && !slices.ContainsFunc(p.Places, Place.anyRead)
@@ -205,7 +206,7 @@ func Judge(r Round) (v Verdict) {
 func (v *Verdict) judgeNews(p Peer, others bool) {
 	u, expected := Unheard{Peer: p}, false
 	for _, place := range p.Places {
-		read := place.reads()
+		read := place.Reads()
 		if !read.Enough() && u.Short == nil {
 			u.Short = &read
 		}

@@ -135,12 +135,13 @@ func (r *Replica) CancelRetiring() error {
 }
 
 // AnswerRetirements signs the removal of each peer whose request this device can answer, and returns those.
-func (r *Replica) AnswerRetirements() (removed []format.DeviceID) {
+// hasRead says whether that peer's mailboxes have just been read. It is asked only while nothing else stands in the way.
+func (r *Replica) AnswerRetirements(hasRead func(*peers.Peer) bool) (removed []format.DeviceID) {
 	if r.local.Locked {
 		return nil
 	}
 	for _, p := range r.peers.That(func(p *peers.Peer) bool { return r.trust.Roster().Request(p.Member) != nil }) {
-		if r.CannotTakeOver(p.Member) != nil {
+		if r.checkHeir(p.Member) != nil || !hasRead(p) || r.CannotTakeOver(p.Member) != nil {
 			continue
 		}
 		err := r.remove(r.asSelf(), format.Op{Request: &r.trust.Roster().Request(p.Member).Hash}, p.ID)

@@ -37,6 +37,8 @@ const (
 	TrailFor = 10 * time.Minute
 	// LiveFor is how long a statement counts as new, and a peer that spoke is expected to go on.
 	LiveFor = 2 * time.Second
+	// LeaverReadFor is how old an heir's reads of the mailboxes may be when it signs. Older ones are made again.
+	LeaverReadFor = 30 * time.Second
 	// Gather is how long answers wait for each other while devices return together, and HoldersHintWait acknowledgements.
 	Gather          = 250 * time.Millisecond
 	HoldersHintWait = 100 * time.Millisecond

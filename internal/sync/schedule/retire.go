@@ -1,0 +1,66 @@
+package schedule
+
+import (
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/sync/schedule/link"
+	"keystead.example/keystead/internal/sync/schedule/tuning"
+	"keystead.example/keystead/internal/vault/replica"
+)
+
+// A request to retire may have come back with a restored disk, whose slots have its cancelling and later edits. Nobody reads
+// those after the removal. So an heir that could sign first reads the leaver's mailboxes afresh, and no answer stands in for them.
+
+// answerRetirements signs the removals that are due, and starts the reads that come before.
+func (s *Scheduler) answerRetirements() {
+	var reading map[format.Hash]time.Duration
+	mayAnswer := func(p *replica.Peer) bool {
+		request := s.replica.Roster().Request(p.Member).Hash
+		began, begun := s.leaversRead[request]
+		read := begun && s.hasReadLeaver(p, began)
+		if read && s.clock.Within(began, tuning.LeaverReadFor) {
+			return true
+		}
+		if !begun || read {
+			began, s.round.newRound, s.clock.Again = s.clock.Now, true, true
+		}
+		if reading == nil {
+			reading = map[format.Hash]time.Duration{}
+		}
+		reading[request] = began
+		return false
+	}
+	for _, id := range s.replica.AnswerRetirements(mayAnswer) {
+		s.Dismiss(id)
+	}
+	s.leaversRead = reading
+}
+
+// hasReadLeaver reports whether enough of a peer's mailboxes have answered since some time, and none names what this device lacks.
+func (s *Scheduler) hasReadLeaver(p *replica.Peer, since time.Duration) bool {
+	if s.atlas == nil {
+		return false
+	}
+	announces := func(l *link.Link) bool {
+		return l.Box != nil && l.Box.Offer(p) != nil && !s.replica.Graph().HoldsAll(l.Box.Offer(p).Stated.Frontier())
+	}
+	q, got := Inquiry{s: s, began: since}, 0
+	for _, place := range s.atlas.PlacesOf(p) {
+		read := q.place(place, p).Reads()
+		if got += read.Got; !read.Enough() {
+			return false
+		}
+	}
+	return (got > 0 || !s.LeavesInMailboxes()) && !slices.ContainsFunc(s.links.All, announces)
+}
+
+// LeavesInMailboxes reports whether an edit can count as left in this vault's mailboxes, even if this device is set to use none.
+func (s *Scheduler) LeavesInMailboxes() bool {
+	counted := s.replica.Editions.Servers()
+	if counted == nil { // Beside a list, nothing counts as left in the owner's own mailboxes.
+		counted = s.replica.Places.AllServers()
+	}
+	return counted != nil && len(counted.Mailboxes) > 0
+}
