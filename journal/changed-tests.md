@@ -1341,7 +1341,8 @@ A second reader, a model, found both as strict. It ran the transcript's earlier 
 
 ## Four gateways, and a witness for a shed dial
 
-Both follow changes of design, and have had no second reader.
+Both follow changes of design. A second reader, a model that read the changes, found the assertions and limits as strict, and the lone server's case stricter.
+The test that stops two relays now finds the other gateways connected, so it no longer shows that one is dialled. "A wake without three gateways" does.
 
 - A device without UDP now [holds all four gateways](bad-days.md). `TestADeviceWithoutUDPHoldsOnlyItsRelays` wants four connections to relays, not two, and still none to a mailbox. Two tests that took "the relays that it holds" for its first two now name those by rank.
 - Four tests of the courier began with a device whose only server had lost its ask and shed its dial, and wanted it to wait. Those are the very bytes of [a bug](bugs/a-shed-dial-makes-an-edit-late.md), whose test wanted it not to. They now have a second server that answers. Their assertions are the same.
@@ -1349,7 +1350,13 @@ Both follow changes of design, and have had no second reader.
 ## Turns at the outer mailboxes
 
 The tests of `internal/sync/reach` state its pace, which [has changed](reach.md#one-mailbox-in-each-turn). Five rows of `TestWhatAVisitIsFor` have the new times or answers. The count of 26 visits in a day became a count of reads for each mailbox, which is no higher.
-The peer of `TestAVisitIsRememberedOnlyOnceItHasDoneItsJob` is now in a drawer, so that no turn follows. The limits on idle bytes are as they were. It has had no second reader.
+The peer of `TestAVisitIsRememberedOnlyOnceItHasDoneItsJob` is now in a drawer, so that no turn follows. The limits on idle bytes are as they were.
+A second reader, a model, found the new count looser: its bound was the package's own pace, and held only for all mailboxes together, so a lone outer one is read six times an hour. The bound is now a number, and the test's name says what it holds. The first day's writes are no longer counted. The rest is as strict.
+
+## A later start for `link asleep`
+
+It [waits 45 s, not 15](what-an-absent-device-costs.md). A second reader, a model, found that fair for an *empty* wake: before then the laptop is still writing, and 0.7.0 was measured in the same way.
+The targets are met only with that wait. The dearer wake after a write is real, and must stay beside the figure, as it does in the manual.
 
 ## Retiring, a free name, and a question in `init`
 
