@@ -7,7 +7,7 @@ State: open
 **How it shows.** The keeper starts on an older `pool.json`, without the `edition.json` that the manual asks for. It cannot tell, and its next edition has a higher serial but the backup's servers and anchors.
 One device took that edition. Its peer, on the edition before, saved a record, and its `sync` called that left in three mailboxes. The first device's `sync` then exited 0, "in step", and `get` said that there was no such record. With `edition.json` it had the record.
 
-That run had the worst case: all seven servers of the backup had since begun to drain, and still answered, and the keeper was stopped again before the others had registered. A change of `--probe-every` made it sign at once, as any registration would.
+That was so in 3 of 6 runs; in the others the peer had taken the new edition too. They had the worst case: all seven servers of the backup had since begun to drain, and still answered, and the keeper was stopped again before the others had registered. A change of `--probe-every` made it sign at once, as any registration would.
 Where only the anchors were later than the backup, the pool had none until they had served their week again. No serial came twice.
 
 **Cause.** A device finds a peer on an earlier edition by the anchors that its own edition says there were then. The restored keeper has rewritten that past. Every server holds the later edition, and the keeper asks none.
