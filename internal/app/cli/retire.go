@@ -80,6 +80,9 @@ func (a *app) retire(yes bool, timeout time.Duration) error {
 	self := status.Devices[slices.IndexFunc(status.Devices, func(d keystead.Device) bool { return d.Self })]
 	console.Say("%q has all that this device held, and has removed it. Run `keystead devices confirm %s` on each other device, or `audit` there counts this one as lost.",
 		heir.Name, naming.Device{ID: self.ID, Name: self.Name}.Argument())
+	if status.BackupFolder != "" { // The setting is this device's alone, and no other can tell that it had it.
+		console.Warn("this device made the backups in %s, and makes no more; unless another does, run `keystead config set backup-folder DIR` there", status.BackupFolder)
+	}
 	return nil
 }
 
