@@ -133,6 +133,8 @@ To understand today's design, start with these:
 | | [the-web-apps-speed](the-web-apps-speed.md) | what made it smaller and quicker, and what did not |
 | | [the-extension](the-extension.md) | filling logins from a device inside the browser |
 | | [backups-that-happen](backups-that-happen.md) | rotating backups, and restarting a daemon |
+| | [unlocking](unlocking.md) | a prompt with no terminal, and locking with the screen |
+| | [windows](windows.md) | installing there, and what Wine can show |
 | | [fewer-words](fewer-words.md) | a short help, and one verdict |
 | | [autofill-copy](autofill-copy.md) | a KDBX file for a phone's app that fills |
 | | [the-page-in-two-browsers](the-page-in-two-browsers.md) | testing the page in Chromium too |

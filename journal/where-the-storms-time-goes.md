@@ -54,6 +54,7 @@ Processors do not bind: an earlier study by a model put a return's floor at 0.6 
 | More work | Without UDP 1.1% were among them, and with it 0.8% |
 
 No edit of a real device was lost, and no honest server gave a wrong answer. **Two real vaults of 1,250 broke the fifth promise:** an edit took 30.6 and 32.3 s, though both ends had a relay.
+We guessed that late mailboxes had stretched the waits by a healthy relay, and the simulator did not bear that out. Those relays' machines were among the worst in resent segments, and [a crowd kept the further relays closed](bugs/a-crowd-hides-the-third-relay.md).
 
 ## What stands in the way
 

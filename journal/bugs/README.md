@@ -16,18 +16,21 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [Beside a hung mailbox, `sync` ended before it met a stranger](W2-a-short-sync-never-meets-a-stranger.md)
 - [A program started by `run` no longer ignores the signals that its caller ignored](W8-run-resets-ignored-signals.md)
 - [A crowd is still late when most servers die, and collapses on a starved host](a-crowd-is-late-or-collapses.md)
+- [In a crowd, devices that meet on the third relay can still miss the 30 seconds](a-crowd-is-slow-to-use-the-third-relay.md)
 - [A notice that a mailbox drops is not made up until the next round](a-dropped-notice-waits-for-the-next-round.md)
+- [A large edit is late beside mailboxes that answer datagrams and take no connection](a-large-edit-is-late-beside-undialled-mailboxes.md)
 - [A removed device's late edit can still apply, and is then in doubt](a-late-edit-can-still-apply.md)
 - [What a lost device had left is never read once it is removed](a-lost-devices-left-edit-is-never-read.md)
 - [Damage to both copies of an act or a seal cost more than was in them](a-lost-sector-can-cost-a-sole-device-more.md)
 - [After some 60 renewals, a newcomer is not told that it is suspended](a-newcomer-beyond-the-welcome-is-not-told.md)
-- [A request to retire that a restore brings back is answered](a-restored-request-to-retire-is-answered.md)
+- [A keeper that is put back from a backup signs before it has caught up, and a sync can then miss an edit](a-restored-keeper-signs-before-it-has-caught-up.md)
 - [A removed device under new keys can fail a newcomer's `sync` for a week](a-thief-poses-as-a-stranger.md)
 - [A thief can use up a vault's identities](a-thief-uses-up-the-identities.md)
 - [A disk that goes back to 0.7.0 writes over what 0.8.0 had left in its slot](an-earlier-release-overwrites-a-left-edit.md)
 - [An edit can expire early behind a large backlog](an-edit-expires-early-behind-a-large-backlog.md)
 - [An edit takes minutes if only the outer mailboxes deliver](an-edit-is-late-through-the-outer-mailboxes.md)
 - [An idle device spends more than its budget while a peer is away](idle-budget-is-missed-while-a-peer-is-away.md)
+- [One address can use up a month's traffic, and could fill a small disk](one-address-uses-up-a-month-or-a-small-disk.md)
 - [One client can spend what all gateways together may add to a mailbox](one-client-spends-what-all-gateways-may-add.md)
 - [Rare scripts that the model rejects](rare-scripts-that-the-model-rejects.md)
 - [Rare failures of the simulator that have no holes](remainders-from-long-sweeps.md)
@@ -482,6 +485,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [A crossed restore could list an old password first](a-crossed-restore-lists-an-old-password-first.md)
 - [A restore that crosses an emptied trash loses its old attachments](a-crossed-restore-loses-old-attachments.md)
 - [An edit is 2 to 4 s late if the relays fall silent while a peer's letter is on its way](a-crossing-letter-is-taken-for-an-answer.md)
+- [A crowd hid the third relay for two minutes](a-crowd-hides-the-third-relay.md)
 - [A download that broke was imported as far as it went](a-cut-download-is-imported.md)
 - [A device that is cut off does not ask the publisher](a-cut-off-device-does-not-ask-the-publisher.md)
 - [Behind a proxy, a daemon did not notice lost connections while a peer was off](a-dead-tunnel-behind-a-proxy-is-not-noticed.md)
@@ -589,11 +593,13 @@ Each of these has the argument why no program could do better, a second reading 
 - [Renewing the device that serves its vault cut the others off](a-renewed-home-server-strands-its-devices.md)
 - [A synced password vanished if it was replaced, and its device then removed](a-replaced-held-value-is-listed-nowhere.md)
 - [A purge of the history and a move drop an old value](a-restore-a-purge-and-a-move-drop-a-value.md)
+- [A keeper that was restored by the manual ended its anchors for good](a-restore-by-the-manual-ends-the-anchors.md)
 - [A restored device writes over the edit that it had left in the mailboxes](a-restored-device-overwrites-its-left-edit.md)
 - [A restored device refused the owner's word](a-restored-device-refuses-the-owners-word.md)
 - [A restored device waits for the earlier keys of a folder that was paired again](a-restored-device-waits-for-keys-that-are-gone.md)
 - [`backup --force` and `export --force` destroy the only fuller file](a-restored-disk-replaces-a-fuller-file.md)
 - [A restored device retires, and nobody reads what it had left](a-restored-leaver-abandons-its-slot.md)
+- [A request to retire that a restore brings back is answered](a-restored-request-to-retire-is-answered.md)
 - [After an outage, a device waited on dead mailboxes while others had its edit](a-return-waits-on-dead-mailboxes.md)
 - [`status` and `export` knew nothing of a rival record](a-rival-passes-status-and-export.md)
 - [After one bad bit was mended, a device accused an honest peer](a-salvage-accuses-an-honest-peer.md)
@@ -667,6 +673,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [An idle server shed a lone dial](an-idle-server-sheds-a-lone-dial.md)
 - [An imported login is filled in where the old product would not fill it](an-import-fills-where-the-owner-said-never.md)
 - [An import on a device that has not synced brings a purged login back](an-import-made-apart-revives-a-deleted-login.md)
+- [A later import paired one account's name with another's secret](an-import-pairs-a-name-with-anothers-secret.md)
 - [An import that changed nothing revived a password](an-import-that-changes-nothing-revives-a-password.md)
 - [Some imported passwords are dated by their item's last edit](an-imported-password-is-dated-by-its-items-last-edit.md)
 - [After a purge, an export and an import, a git token takes its predecessor's expiry](an-imported-token-takes-a-purged-ones-expiry.md)
@@ -710,6 +717,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [Commands ignored, cut or misread their input](commands-guess-at-doubtful-input.md)
 - [Devices that knew of different convictions shared no mailbox](convictions-part-two-devices.md)
 - [A folder and its copy that take turns by mailbox never settled](copies-that-take-turns-never-settle.md)
+- [A mailbox that had moved was said to have lost data](crossed-answers-accuse-a-mailbox-that-has-moved.md)
 - [A CSV export did not come back as it left](csv-export-does-not-come-back.md)
 - [A follow that was cut short had acknowledged edits that it then deleted](cut-short-follow-makes-edits-synced.md)
 - [`daemon install` and `uninstall` claimed what they had not done](daemon-install-slips.md)
@@ -780,7 +788,6 @@ Each of these has the argument why no program could do better, a second reading 
 - [A new machine whose sponsor is removed doubted a sleeping peer](new-machines-doubt-a-sleeper.md)
 - [A new server list ended the reading of old keys' slots](new-servers-end-the-reading-of-old-keys-slots.md)
 - [Two devices that share only a standby relay never agree](nobody-calls-on-a-standby-relay.md)
-- [One address can use up a month's traffic, and could fill a small disk](one-address-uses-up-a-month-or-a-small-disk.md)
 - [One bad bit refused the whole vault](one-bad-bit-refuses-the-vault.md)
 - [One file imported on two devices can show an old password, and exports its history twice](one-file-imported-on-two-devices.md)
 - [One lost act cost a folder, or its peer](one-lost-act-cost-a-folder.md)
@@ -836,6 +843,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [The ssh-agent dropped good keys, and signed with SHA-1](ssh-agent-gives-up-too-soon.md)
 - [Three things put off `stale`](stale-is-put-off.md)
 - [`status --check` hid a local-only edit behind a doubt](status-check-hides-a-local-only-edit.md)
+- [`status` said "ok" above its own error, and beside an unanswered notice](status-said-ok-above-an-error.md)
 - [Devices that count each other as strangers pass the idle budget on a lossy link](strangers-chatter-on-a-lossy-link.md)
 - [Beside a daemon, `sync` skipped a mailbox that was back](sync-beside-a-daemon-skips-a-mailbox.md)
 - [`sync` dropped a left edit when it heard of its author's restore during the fetch](sync-drops-a-left-edit-when-the-restore-is-heard-second.md)
@@ -853,6 +861,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [The lab's checker took an old echo to end `stale`](the-checker-takes-an-old-echo-to-end-stale.md)
 - [`--clip` wiped an image, and an old `wl-copy` wrote the secret to disk](the-clipboard-loses-an-image-or-writes-a-secret.md)
 - [The daemon said "locked", kept its keys, and paired a newcomer](the-daemon-says-locked-and-keeps-its-keys.md)
+- [The page still asks for a backup after one](the-demand-for-a-backup-stays.md)
 - [The editor hid a conflict, or made a false one](the-editor-hides-or-invents-a-conflict.md)
 - [The first lookup of a site left out a warning, and named the wrong device](the-first-lookup-leaves-out-a-warning.md)
 - [The hunt for mailboxes shook hands in a crowd](the-hunt-shakes-hands-in-a-crowd.md)
