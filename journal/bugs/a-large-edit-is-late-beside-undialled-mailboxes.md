@@ -6,7 +6,7 @@ State: open
 
 **How it shows.** Two daemons share no relay, and only one mailbox to which both can connect. The others answer their datagrams, directly or through a gateway, but a firewall drops the connections.
 An import of 1,500 logins then took from 31 s to over 90, in 24 trials of 160. That breaks promise 5. Nothing is lost, and the edit stays local-only meanwhile.
-A device without UDP meets this whenever its gateways reach mailboxes that it cannot. An edit that fits in datagrams is not affected.
+A device without UDP meets this whenever its gateways reach mailboxes that it cannot. With one small edit in its place, all 72 trials were in time.
 
 **Cause,** by a reading and the devices' logs. A failed dial marks a mailbox as failing, but the next answer by datagram clears that. So its stand-ins come and go, and so does the depth that peers are asked to follow.
 The path's pause is forgotten with it, so uploads go to the same mailboxes again, 5 s at a time. And a reader that is fetching writes no statement.
