@@ -1,20 +1,25 @@
 # A keeper that is put back from a backup signs before it has caught up, and a sync can then miss an edit
 
-State: open
+State: fixed
 
 **Found by** a model, on the real programs. The servers' ages were set back in `pool.json`, in place of a week's wait.
 
-**How it shows.** The keeper starts on an older `pool.json`, without the `edition.json` that the manual asks for. It cannot tell, and its next edition has a higher serial but the backup's servers and anchors.
+**How it shows.** The keeper starts on an older `pool.json`, without the `edition.json` that the manual asked for. It cannot tell, and its next edition has a higher serial but the backup's servers and anchors.
 One device took that edition. Its peer, on the edition before, saved a record, and its `sync` called that left in three mailboxes. The first device's `sync` then exited 0, "in step", and `get` said that there was no such record. With `edition.json` it had the record.
 
 That was so in 3 of 6 runs; in the others the peer had taken the new edition too. They had the worst case: all seven servers of the backup had since begun to drain, and still answered, and the keeper was stopped again before the others had registered. A change of `--probe-every` made it sign at once, as any registration would.
 Where only the anchors were later than the backup, the pool had none until they had served their week again. No serial came twice.
 
-**Cause.** A device finds a peer on an earlier edition by the anchors that its own edition says there were then. The restored keeper has rewritten that past. Every server holds the later edition, and the keeper asks none.
+**Cause.** A device finds a peer on an earlier edition by the anchors that its own edition says there were then. The restored keeper has rewritten that past. Every server held the later edition, and the keeper asked none.
 
-**Not built.**
+**Fix.** After each start the keeper asks all its members for a later edition under its own key, and goes on from that as from `edition.json`, with its charter if that is later too. It also asks each server that it probes for a registration.
+It signs nothing until most members have shown an edition, or for 20 rounds. Servers register every 10, so those that the backup lacks are heard too. To wait for ever would stop a pool that has really lost most of its servers.
 
-- At each start, and of each server that registers, the keeper asks for any later edition under its own key, and goes on from that as it does from `edition.json`. It signs nothing until most members have answered. That is the fix, and needs a rule for members that never do.
-- A device that holds both editions could see that their anchors disagree, and go on counting the earlier one's mailboxes. That would not help one which never had it.
+The real programs then had the record in 6 of 6 runs, but were stopped before they signed. With 12 s more, the keeper signed with the later anchors, the two devices were on different editions, and the record came in 6 of 6.
 
-**Test.** `TestARestoredKeeperCatchesUpByItself` is expected to fail. It holds the cause, and not the missed edit.
+**What remains.** The keeper still signs the backup's past if no server with the later edition is heard before the wait ends: all are out of reach for 20 rounds, or most members answer and none of those that do has it. It cannot tell that from a true history. `edition.json` is for that case.
+The asking was not measured on a full list.
+
+**Not built.** A device that holds both editions could see that their anchors disagree, and go on counting the earlier one's mailboxes. That would not help one which never had it.
+
+**Tests.** `TestARestoredKeeperAsksItsMembersBeforeItSigns` fails without the wait, and `TestARestoredKeeperCatchesUpByItself` without the question at a registration. They hold the cause, and not the missed edit.

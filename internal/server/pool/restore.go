@@ -21,6 +21,9 @@ func (p *Pool) CatchUp(latest *serverlist.List, now time.Time) {
 			if retiring && t.Anchor.To != 0 && t.Until == 0 { // Such an entry outlasts its server, which may have lied.
 				continue
 			}
+			if slices.Contains(p.banned, s.Key) || slices.Contains(p.Convicted, s.Key) {
+				continue
+			}
 			m := p.Find(s.Key)
 			if m == nil {
 				m = memberOf(s, t, retiring, now)

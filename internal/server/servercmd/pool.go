@@ -108,6 +108,7 @@ type keeper struct {
 	charter *serverlist.List
 	// signed is the last edition that was signed, which is served only once it is stored.
 	signed   *serverlist.List
+	waits    int   // rounds for which it may yet wait to catch up, and signs nothing
 	doubting bool  // the last round was not believed
 	unstored error // why the last attempt to store failed
 }
@@ -130,6 +131,9 @@ func RunPool(ctx context.Context, o PoolOptions) error {
 		return err
 	}
 	defer unlock()
+	if len(k.pool.Members) > 0 && k.signed.Signed() {
+		k.waits = maxWaits
+	}
 	site, obtain, err := k.secure(seatedListener{ln, &seats{most: maxKeeperConns}})
 	if err != nil {
 		return err
@@ -206,8 +210,10 @@ func pause(ctx context.Context, d time.Duration) bool {
 }
 
 func (k *keeper) probeRounds(ctx context.Context) {
+	k.askMembers(ctx)
 	for began := time.Now(); pause(ctx, k.ProbeEvery-time.Since(began)); {
 		began = time.Now()
+		k.askMembers(ctx)
 		k.round(ctx)
 		k.metrics.round.Set(time.Since(began).Seconds())
 	}

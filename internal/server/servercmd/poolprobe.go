@@ -60,6 +60,11 @@ func (p prober) dial(ctx context.Context, _, hostPort string) (net.Conn, error) 
 	return transport.DialAny(ctx, addrs)
 }
 
+// dialer uses no proxy, which would look the name up by itself.
+func (p prober) dialer() transport.Dialer {
+	return transport.Dialer{Dial: p.dial, Chosen: func() string { return transport.NoProxy }}
+}
+
 func (p prober) probe(ctx context.Context, r pool.Registration) pool.Report {
 	found := make([]pool.Report, len(r.Addrs))
 	var probes sync.WaitGroup
@@ -101,8 +106,8 @@ func (p prober) visit(ctx context.Context, s wire.Server, asMailbox bool, r *poo
 	began := time.Now()
 	var channel wire.Name
 	_, _ = rand.Read(channel[:])
-	// A proxy would look the name up by itself.
-	dialer := transport.Dialer{Dial: p.dial, Chosen: func() string { return transport.NoProxy }, AsksTicket: true}
+	dialer := p.dialer()
+	dialer.AsksTicket = true
 	var devices [2]*transport.Conn
 	for i := range devices {
 		conn, err := dialer.Connect(ctx, s, channel)

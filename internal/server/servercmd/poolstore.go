@@ -177,14 +177,19 @@ func (k *keeper) readCharter() error {
 	if k.charter != nil && c.Charter.Signature == k.charter.Charter.Signature {
 		return nil
 	}
-	next := c.Clone()
-	next.Publisher, next.Serial = c.Charter.Publisher, k.signed.Serial+1
-	if err := next.MayReplace(k.signed); err != nil {
+	if err := k.checkCharter(c); err != nil {
 		return fmt.Errorf("vaults would refuse the charter in %s: %w", path, err)
 	}
 	k.charter = c
 	k.pool.SetCharter(c)
 	return nil
+}
+
+// checkCharter says why an edition under c could not follow the last.
+func (k *keeper) checkCharter(c *serverlist.List) error {
+	next := c.Clone()
+	next.Publisher, next.Serial = c.Charter.Publisher, k.signed.Serial+1
+	return next.MayReplace(k.signed)
 }
 
 func (k *keeper) readBanned() error {
@@ -226,7 +231,7 @@ func (k *keeper) store() error {
 	next := k.pool.Draft(k.signed, now)
 	next.Refresh = min(max(k.ProbeEvery*roundsPerRefresh, serverlist.MinRefresh), serverlist.DefaultRefresh)
 	next.Publisher, next.Signature = k.signed.Publisher, k.signed.Signature
-	if !bytes.Equal(next.Marshal(), k.signed.Marshal()) {
+	if k.waits == 0 && !bytes.Equal(next.Marshal(), k.signed.Marshal()) {
 		next.Sign(k.key, now)
 		if _, err := serverlist.Parse(next.Marshal()); err != nil {
 			return fmt.Errorf("devices would refuse the next edition: %w", err)

@@ -1,7 +1,7 @@
 package servercmd
 
 import (
-	"errors"
+	"bytes"
 	"fmt"
 	"io"
 	"log/slog"
@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server"
@@ -104,20 +103,54 @@ func TestARestoredKeeperCatchesUpByItself(t *testing.T) {
 	k.stop()
 
 	must(0, os.WriteFile(filepath.Join(dir, historyFile), backup, 0o600))
-	var port string // The charter has the earlier one.
+	k = keepElsewhere(t, PoolOptions{Dir: dir, AllowPrivate: true})
+	holder := Options{Dir: t.TempDir(), Follow: fmt.Sprintf("%s/#%x", k.url, k.publisher)}
+	must(0, os.WriteFile(filepath.Join(holder.Dir, listcopy.File), latest.Marshal(), 0o600))
+	if next := k.await(t, "a third, which hands on the latest edition", lists(join(holder))); !lists(late)(next) {
+		t.Error("its next edition lacks a mailbox that the latest had")
+	}
+}
+
+func TestARestoredKeeperAsksItsMembersBeforeItSigns(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	k := keep(t, PoolOptions{Dir: dir, AllowPrivate: true})
+	o := Options{Role: wire.Mailbox, Key: newKey(), Dir: t.TempDir(), Join: Join{Address: k.address}}
+	member := launch(t, o)
+	first := k.await(t, "a mailbox", func(l *serverlist.List) bool { return l.Mailboxes != nil })
+	backup, oldCharter := must(os.ReadFile(filepath.Join(dir, historyFile))), must(os.ReadFile(filepath.Join(dir, charterFile)))
+
+	charter := must(serverlist.Parse(oldCharter))
+	charter.SignCharter(must(server.ReadKey(filepath.Join(dir, publisherFile))), first.Charter.Keeper, nil, true)
+	must(0, replaceFile(filepath.Join(dir, charterFile), charter.Marshal()))
+	launch(t, Options{Role: wire.Mailbox, Join: Join{Address: k.address}})
+	latest := k.await(t, "a second, and a charter", func(l *serverlist.List) bool { return len(l.Mailboxes) == 2 && l.Charter.Number == 2 })
+	k.stop()
+	member.stop()
+	must(0, os.WriteFile(filepath.Join(o.Dir, listcopy.File), latest.Marshal(), 0o600))
+	backup = bytes.ReplaceAll(backup, []byte(`["`+member.entry.Addr+`"]`), []byte(`["`+launch(t, o).entry.Addr+`"]`)) // It has a new port.
+
+	// It comes back on another port, so nobody registers. The later date changes the list at once.
+	must(0, os.WriteFile(filepath.Join(dir, historyFile), backup, 0o600))
+	must(0, os.WriteFile(filepath.Join(dir, charterFile), oldCharter, 0o600))
+	k = keepElsewhere(t, PoolOptions{Dir: dir, AllowPrivate: true, Now: func() time.Time { return time.Now().Add(48 * time.Hour) }})
+	next := k.await(t, "a new edition", func(l *serverlist.List) bool { return l.Serial > latest.Serial })
+	if len(next.Mailboxes) != 2 || next.MayFollow(latest) != nil {
+		t.Errorf("after %s comes %s", latest.Marshal(), next.Marshal())
+	}
+}
+
+// keepElsewhere starts a keeper again, whose charter has its earlier port.
+func keepElsewhere(t *testing.T, o PoolOptions) kept {
+	var port string
 	notePort := func(_ []string, a slog.Attr) slog.Attr {
 		if a.Key == "listen" {
 			port = a.Value.String()
 		}
 		return a
 	}
-	k = keep(t, PoolOptions{Dir: dir, AllowPrivate: true, Logger: slog.New(slog.NewTextHandler(io.Discard, &slog.HandlerOptions{ReplaceAttr: notePort}))})
+	o.Logger = slog.New(slog.NewTextHandler(io.Discard, &slog.HandlerOptions{ReplaceAttr: notePort}))
+	k := keep(t, o)
 	k.url = "http://" + port
-	holder := Options{Dir: t.TempDir(), Follow: fmt.Sprintf("http://%s/#%x", port, k.publisher)}
-	must(0, os.WriteFile(filepath.Join(holder.Dir, listcopy.File), latest.Marshal(), 0o600))
-	var wrong error
-	if next := k.await(t, "a third, which hands on the latest edition", lists(join(holder))); !lists(late)(next) {
-		wrong = errors.New("its next edition lacks a mailbox that the latest had")
-	}
-	knownbug.Shows(t, "a-restored-keeper-signs-before-it-has-caught-up", wrong)
+	return k
 }

@@ -190,7 +190,9 @@ func (k *keeper) admit(r *http.Request) (standing string, err error) {
 		if !ok {
 			return "", errCrowded
 		}
-		report = new(k.prober.probe(ctx, wish))
+		if report = new(k.prober.probe(ctx, wish)); report.Fault == "" {
+			k.askForEdition(ctx, wish)
+		}
 		if leave(); ctx.Err() != nil {
 			return "", errCrowded
 		}
