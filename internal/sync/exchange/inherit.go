@@ -208,6 +208,9 @@ func (b *Mailbox) takeInheritedItem(in *inheritance) bool {
 	x := b.x
 	if in.item.HoldsChunks() {
 		_, bad := x.TakeItem(in.item, in.data)
+		if in.of != nil && !bad {
+			x.replica.Places.NoteTaken(in.of, len(in.data))
+		}
 		// A snapshot that is now whole may have the parents that a page lacked.
 		if in.offer.stuck && len(x.NeededChunks(in.offer, false)) == 0 {
 			in.offer.RetryPages()

@@ -67,13 +67,25 @@ func (po *Post) isSpent(key crypt.OpeningKey) bool {
 	return po.peers.IsSpent(key) && !po.places.IsAbandonedKey(key.Public())
 }
 
-// OpenSentBy is OpenSent for a letter that earlier keys of this device have sealed.
+// OpenSentBy is OpenSent for a letter that earlier keys of this device have sealed. One of another device's must be
+// sealed to the present or earlier keys. A thief may have those, so the caller must go by signatures.
 func (po *Post) OpenSentBy(sender *membership.Member, envelope []byte) *mail.Mail {
 	for _, key := range po.EarlierKeys() {
 		if key.Public() == sender.LinkDH {
 			return po.openSent(sender, func(reader format.PublicKey) (crypt.Opened, error) {
 				return key.OpenSent(po.places.HomeSecret(), envelope, reader)
 			})
+		}
+	}
+	if m, err := po.Open(envelope); err == nil && m.Letter != nil && m.Key == sender.LinkDH {
+		m.Sender = sender
+		return m
+	}
+	for _, key := range po.EarlierKeys() {
+		o, err := key.Open(po.places.HomeSecret(), envelope)
+		m := &mail.Mail{Key: o.Sender, Sender: sender}
+		if err == nil && o.Sender == sender.LinkDH && m.Parse(po.local.Vault, o.Version, o.Letter) == nil {
+			return m
 		}
 	}
 	return nil

@@ -25,7 +25,7 @@ func (h *HandOver) SaveAndAnnounce(copies []Copied) {
 
 // announce signs the act that counts the copies.
 func (h *HandOver) announce() error {
-	op := &format.Op{Salvaged: h.PreviousStores == nil && h.Brought != nil}
+	op := &format.Op{Salvaged: len(h.PreviousStores) == 0 && h.Brought != nil}
 	for _, id := range slices.SortedFunc(maps.Keys(h.Brought), format.DeviceID.Compare) {
 		op.Brought = append(op.Brought, *h.Brought[id])
 	}

@@ -13,6 +13,7 @@ import (
 // A folder that takes new keys removes the old ones, and no peer reads their slots after that. If it had been put back,
 // those may have the only copy of an edit that it was told had been left for the others. So it goes back and reads them.
 // So does a folder that is paired again, whose old keys another device has removed, or soon will, and one that is recovered from a backup.
+// A device that removes another reads that one's slots in the same way, since it may be lost with edits that nobody has read.
 
 // Abandoned stands for the slots of keys that this folder has replaced.
 type Abandoned struct {
@@ -34,6 +35,17 @@ type Abandoned struct {
 	Link format.PublicKey `cbor:"9,keyasint,omitzero"`
 	// Known has, for some boxes, a counter of the writer's up to which no deposit has anything that the earlier store lacked.
 	Known map[wire.Name]uint64 `cbor:"10,keyasint,omitempty"`
+	// Lost says that the writer is another device, which this one has removed. Taken counts the bytes that were stored from it.
+	Lost  bool `cbor:"11,keyasint,omitempty"`
+	Taken int  `cbor:"12,keyasint,omitempty"`
+}
+
+// These bound what a thief and a mailbox can make a device take from a lost one's slots. The bytes are twice the usual quota.
+const maxLostBytes, maxLostRevisions = 32 << 20, 4096
+
+// IsSpent reports whether nothing more is taken.
+func (a *Abandoned) IsSpent() bool {
+	return a.Lost && (a.Taken >= maxLostBytes || len(a.Aside) >= maxLostRevisions)
 }
 
 // isInherited reports whether it comes from the folder's earlier store.
@@ -48,6 +60,12 @@ func (a *Abandoned) HasSetAside(ref format.Ref) bool {
 func (pl *Places) SetAside(a *Abandoned, ref format.Ref) {
 	a.Aside = append(a.Aside, ref.Hash.Short())
 	pl.local.Tx.Mark(txn.State)
+}
+
+// NoteTaken counts bytes that are new to this device.
+func (pl *Places) NoteTaken(a *Abandoned, bytes int) {
+	a.Taken += bytes
+	pl.observer.Unsaved(true)
 }
 
 // IsRead reports whether a box has nothing more to give.
@@ -86,6 +104,16 @@ func (pl *Places) NoteLostDevice() {
 	}
 }
 
+// NoteRemoved comes before this device removes others, which may have left edits that nobody has read.
+func (pl *Places) NoteRemoved(leaving ...*membership.Member) {
+	for _, m := range leaving {
+		if a := pl.ownSlots(); m.Paired() && m.ID != pl.local.ID && pl.hasSlots() {
+			a.Writer, a.Link, a.Lost = m.ID, m.LinkDH, true
+			pl.addAbandoned(a)
+		}
+	}
+}
+
 // InheritAbandoned takes over the slots of the folder's earlier store, and those that it had yet to read.
 // known is as in Abandoned, for that store's last keys.
 func (pl *Places) InheritAbandoned(old *Places, known map[wire.Name]uint64) {
@@ -96,6 +124,11 @@ func (pl *Places) InheritAbandoned(old *Places, known map[wire.Name]uint64) {
 	}
 	for _, earlier := range all {
 		a := *earlier
+		if a.Lost { // What that store has held of it comes with the hand-over.
+			a.Pos, a.Age, a.Read = 0, pl.age(), false
+			pl.addAbandoned(&a)
+			continue
+		}
 		if !a.isInherited() {
 			a.Link = old.trust.Roster().Get(a.Writer).LinkDH
 		}
@@ -118,11 +151,15 @@ const maxHandedOver = 1024
 
 func (pl *Places) addAbandoned(a *Abandoned) {
 	// Any of them can be from just before a restore. So only one that has been read makes room.
-	all := pl.unexpired()
-	if i := slices.IndexFunc(all, func(o *Abandoned) bool { return o.Read }); i >= 0 && len(all) >= maxFormer {
+	all := slices.DeleteFunc(pl.unexpired(), func(o *Abandoned) bool { return o.Lost })
+	if i := slices.IndexFunc(all, func(o *Abandoned) bool { return o.Read }); i >= 0 && len(all) >= maxFormer && !a.Lost {
 		all = slices.Delete(all, i, i+1)
 	}
-	pl.state.Abandoned = append(all, a)[:min(len(all)+1, maxAbandoned)]
+	if a.Lost || len(all) < maxAbandoned {
+		all = append(all, a)
+	}
+	// Those of other devices need no key of their own, and must not crowd these out.
+	pl.state.Abandoned = append(all, slices.DeleteFunc(pl.unexpired(), func(o *Abandoned) bool { return !o.Lost })...)
 }
 
 // maxAbandoned is as many as there are earlier keys to open them with.
@@ -142,7 +179,7 @@ func (pl *Places) unexpired() []*Abandoned {
 		writer := pl.trust.Roster().Get(a.Writer)
 		// A disk that is put back often starts with the date of its image. The step to the right one must not end the wait.
 		expired := pl.local.Since(a.At).Abs() > wire.Retention && pl.age()-a.Age > wire.Retention.Milliseconds()
-		return expired || !a.isInherited() && (writer == nil || writer.Standing() != membership.Removed)
+		return expired || a.IsSpent() || !a.isInherited() && (writer == nil || writer.Standing() != membership.Removed)
 	})
 }
 
@@ -154,7 +191,7 @@ func (pl *Places) Abandoned() []*Abandoned {
 // IsAbandonedKey reports whether a link key is needed to read one, now or later.
 func (pl *Places) IsAbandonedKey(key format.PublicKey) bool {
 	return slices.ContainsFunc(pl.unexpired(), func(a *Abandoned) bool {
-		return a.Link == key || !a.isInherited() && pl.trust.Roster().Get(a.Writer).LinkDH == key
+		return a.Lost || a.Link == key || !a.isInherited() && pl.trust.Roster().Get(a.Writer).LinkDH == key
 	})
 }
 

@@ -27,6 +27,7 @@ type View interface {
 	PlacesOfAbandoned(a *Abandoned) []crypt.Secret
 	SetUnread(a *Abandoned, box wire.Name, left []wire.Mark)
 	ForgetAbandoned(a *Abandoned)
+	NoteTaken(a *Abandoned, bytes int)
 	NoteRead(a *Abandoned, read bool)
 	HomeSecret() crypt.Secret
 	Convictions() []*format.Fault
