@@ -101,7 +101,7 @@ func (v *Vault) PlanRemoval(nameOrID string, overrule bool, keep ...string) (pla
 // that PlanRemoval lists, and pass those that are not his to RemoveDevices with it. Each of the others is a DoubtUnvouched until ApproveDevice.
 //
 // Of its edits, only those apply that are stored here now. Do not sync first, which would let in what a thief has
-// left waiting. Sync afterwards, and show the owner its RecentChanges, what is Held and who is Suspended.
+// left waiting. Sync afterwards, which holds that, and show the owner its RecentChanges, what is Held and who is Suspended.
 func (v *Vault) RemoveDevice(nameOrID string) error { return v.RemoveDevices([]string{nameOrID}) }
 
 // RemoveDevices is RemoveDevice for several, in one write: all are removed or none is, and nothing arrives in between.

@@ -1397,3 +1397,10 @@ Their backups are now written by a copy with new keys, of which no device has he
 
 `retire-by-turns` asked B for its members right after `crash B 2`. B had signed in its unlock, so that passed before the crash came. B now [reads first](bugs/a-restored-request-to-retire-is-answered.md), and the script stopped with "B is not running".
 It now asks at the end of the same minute, and crashes B once more after the signature. It has had no second reader.
+
+## A removed device's waiting edit is held
+
+Two transcripts took it that [nobody reads its slot](bugs/a-lost-devices-left-edit-is-never-read.md). Both still want the good value. They have had no second reader.
+
+- `remove_several` wanted exit 0 from `get`. It now wants 7 and the warning, and 0 after `held discard`.
+- `remove_misses_an_edit` took either a held edit or an announced one, and now wants it held. It wants exit 7 of `status --check` after the next sync, since until then the copy is local-only, which is exit 4.

@@ -159,7 +159,7 @@ func (pl *Places) addAbandoned(a *Abandoned) {
 		all = append(all, a)
 	}
 	// Those of other devices need no key of their own, and must not crowd these out.
-	pl.state.Abandoned = append(all, slices.DeleteFunc(pl.unexpired(), func(o *Abandoned) bool { return !o.Lost })...)
+	pl.state.Abandoned = slices.Concat(all, slices.DeleteFunc(pl.unexpired(), func(o *Abandoned) bool { return !o.Lost }))
 }
 
 // maxAbandoned is as many as there are earlier keys to open them with.
