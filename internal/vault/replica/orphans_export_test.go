@@ -7,7 +7,7 @@ import (
 )
 
 // HoldOrphan stands for the reading of an abandoned slot that has an edit without its parents.
-func (r *Replica) HoldOrphan(rev *format.Revision) { r.carried.Hold(rev) }
+func (r *Replica) HoldOrphan(rev *format.Revision) { r.carried.Hold(rev, false) }
 
 // LastEdit returns this device's latest.
 func (r *Replica) LastEdit(tb testing.TB) *format.Revision {

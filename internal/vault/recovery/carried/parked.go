@@ -34,7 +34,7 @@ func (cl *List) HasParked() bool {
 }
 
 // isLoose also covers the wait for a hand-over, which needs an unlock. Until then no copy is in the history.
-func (o *Entry) isLoose() bool { return o.IsParked() || o.Orphan && !o.Waiting }
+func (o *Entry) isLoose() bool { return o.IsParked() || o.Orphan && !o.Waiting && !o.Lost }
 
 // HasLoose reports whether Loose would return any.
 func (cl *List) HasLoose() bool {
