@@ -11,6 +11,7 @@ While the mailboxes are out of reach, it meets the NAS, which signs the removal,
 
 **Fix** (`sync/schedule/retire.go`). An heir that could sign first starts a round. It signs once that has read enough of the leaver's mailboxes, within 30 seconds, and no head of the leaver's there names anything that it lacks.
 The wait is in memory, so a restart, a lock or a doubt begins it again. The 30 seconds only ever put a signature off.
+At first it started only one round. With datagrams, and the leaver online, it then found a mailbox's return at the hourly beacon. It now starts further ones, at gaps that double from 30 seconds.
 
 | Option | Verdict |
 |---|---|

@@ -13,23 +13,32 @@ import (
 // A request to retire may have come back with a restored disk, whose slots have its cancelling and later edits. Nobody reads
 // those after the removal. So an heir that could sign first reads the leaver's mailboxes afresh, and no answer stands in for them.
 
+// leaverRead says when that began, and when its next round is due.
+type leaverRead struct{ began, roundAt time.Duration }
+
 // answerRetirements signs the removals that are due, and starts the reads that come before.
 func (s *Scheduler) answerRetirements() {
-	var reading map[format.Hash]time.Duration
+	var reading map[format.Hash]leaverRead
 	mayAnswer := func(p *replica.Peer) bool {
 		request := s.replica.Roster().Request(p.Member).Hash
-		began, begun := s.leaversRead[request]
-		read := begun && s.hasReadLeaver(p, began)
-		if read && s.clock.Within(began, tuning.LeaverReadFor) {
+		r, begun := s.leaversRead[request]
+		read := begun && s.hasReadLeaver(p, r.began)
+		if read && s.clock.Within(r.began, tuning.LeaverReadFor) {
 			return true
 		}
 		if !begun || read {
-			began, s.round.newRound, s.clock.Again = s.clock.Now, true, true
+			r = leaverRead{began: s.clock.Now, roundAt: s.clock.Now}
 		}
+		// While every peer is here, only a round returns to a mailbox that was down. The gaps double.
+		if s.clock.Now >= r.roundAt {
+			r.roundAt = s.clock.Now + max(tuning.LeaverReadFor, s.clock.Now-r.began)
+			s.round.newRound, s.clock.Again = true, true
+		}
+		s.clock.Sooner(&s.upkeepAt, r.roundAt-s.clock.Now)
 		if reading == nil {
-			reading = map[format.Hash]time.Duration{}
+			reading = map[format.Hash]leaverRead{}
 		}
-		reading[request] = began
+		reading[request] = r
 		return false
 	}
 	for _, id := range s.replica.AnswerRetirements(mayAnswer) {

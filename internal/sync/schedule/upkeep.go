@@ -19,8 +19,8 @@ type upkeep struct {
 	roomAt                 time.Duration // when to look again at a disk that has no room for attachments
 	wasAside               bool          // work was set aside at the last Flush
 
-	// leaversRead says, for each request to retire that this device could answer, when it began to read the mailboxes.
-	leaversRead map[format.Hash]time.Duration
+	// leaversRead has the requests to retire that wait only for the mailboxes.
+	leaversRead map[format.Hash]leaverRead
 }
 
 func (s *Scheduler) doUpkeep() {
