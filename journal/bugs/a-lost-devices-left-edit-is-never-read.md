@@ -21,6 +21,8 @@ It stops after 4,096 revisions or 32 MiB for each removed device, so that a thie
 | Also keep an edit whose key is unknown | Not built. A thief's rubbish would raise a doubt that only the paper key ends |
 
 The first trial told the owner that the remover "was paired again", since copies came only that way. It now says that it found edits.
+It also read only the vault's present place, and so missed a device that had not heard of an earlier removal, in 5 of 100 seeds. It now reads the earlier places too.
+And a remover that could not yet sign its copies left the originals in its own slot, where a peer took them. `authentic` caught that in a race.
 
 **The price.** A thief's waiting edits are now held, so reads of those records exit 7 until they are discarded. The copies are local-only until a peer has them. [Two transcripts](../changed-tests.md) changed for that.
 
@@ -31,5 +33,5 @@ The first trial told the owner that the remover "was paired again", since copies
 
 **What to do.** If a device is lost and not stolen, sync before you remove it. In a recovery, name it with `--keep`, sync, and then remove it.
 
-**Tests.** `lab/sim/known/a-lost-devices-edit-is-under-its-own-key.txt` is expected to fail. Five scenarios fail without the fix: `a-remover-reads-*`, `a-recovery-reads-another-*`, `a-rescue-reads-every-*`, `a-lost-devices-slot-*` and `a-thiefs-slot-is-read-once`.
+**Tests.** `lab/sim/known/a-lost-devices-edit-is-under-its-own-key.txt` is expected to fail. These scenarios fail without the fix: `a-remover-reads-the-*`, `a-recovery-reads-another-*`, `a-rescue-reads-every-*`, `a-lost-devices-slot-*` and `a-thiefs-slot-is-read-once`.
 `TestWhatIsTakenFromARemovedDevicesSlotIsBounded` fails without the bounds.

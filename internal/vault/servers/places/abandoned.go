@@ -205,6 +205,10 @@ func (pl *Places) PlacesOfAbandoned(a *Abandoned) []crypt.Secret {
 		switch {
 		case !r.Whole():
 		case a.isInherited() && slices.ContainsFunc(r.Op.Cuts, func(c format.Cut) bool { return c.Device == a.Writer }):
+		case a.Lost: // It may have missed any of the removals before its own.
+			if len(secrets) <= forgotten && (r.Hash == a.Removal || pl.trust.Get(r.Hash).Pos <= a.Pos) {
+				secrets = append(secrets, addressSecret(r))
+			}
 		case r.Hash == a.Removal:
 			secrets[0] = addressSecret(r)
 		case len(secrets) <= forgotten && pl.trust.Get(r.Hash).Pos > a.Pos && r.Time < a.At:
