@@ -33,5 +33,5 @@ And a remover that could not yet sign its copies left the originals in its own s
 
 **What to do.** If a device is lost and not stolen, sync before you remove it. In a recovery, name it with `--keep`, sync, and then remove it.
 
-**Tests.** `lab/sim/known/a-lost-devices-edit-is-under-its-own-key.txt` is expected to fail. These scenarios fail without the fix: `a-remover-reads-the-*`, `a-recovery-reads-another-*`, `a-rescue-reads-every-*`, `a-lost-devices-slot-*` and `a-thiefs-slot-is-read-once`.
+**Tests.** `lab/sim/known/a-lost-devices-edit-is-under-its-own-key.txt` is expected to fail. These scenarios fail without the fix: `a-remover-reads-the-*`, `a-recovery-reads-another-*`, `a-rescue-reads-every-*`, `a-lost-devices-slot-*` and `a-thiefs-slot-is-read-once`. `two-lost-devices-are-removed-in-turn` failed in 16 of 20 seeds without the earlier places.
 `TestWhatIsTakenFromARemovedDevicesSlotIsBounded` fails without the bounds.
