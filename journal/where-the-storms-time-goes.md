@@ -83,8 +83,9 @@ Three fortieths of the event (`fleet-sudden-storm-part`, with no lying mailbox),
 | `53145fb7` | [calls shed, leases kept](what-a-mailbox-sheds.md) | 2.7; 6.7 | 4.0; 38 | 30 | 51,000 | 0.50 |
 | `1a46b706` | a queue for asks; a fourth core for the tunnel | **1.0; 1.6** | 1.5; 14 | 3.4 | 9,800 | 0.64 |
 | `e87f7f47` | [rarer tries of dead servers, four gateways](bad-days.md) | 1.2; 2.3 | 1.3; 35 | 6.2 | 38,000 | 0.55 |
+| `dc27e674` | [further relays after 20 s](bugs/a-crowd-hides-the-third-relay.md) | 3.2; 9.0 | 2.1; 31 | 6.8 | 30,000 | 0.57 |
 
-The first had one violation of the fifth promise, and the others none. Before the storm a whole mailbox took 0.71 cores in the second run, and two halves 0.40 in the fifth.
+The first had one violation of the fifth promise, and the others none. In the last, the host had taken 2.4 cores from one mailbox's machine, which was overloaded before the storm began. Before the storm a whole mailbox took 0.71 cores in the second run, and two halves 0.40 in the fifth.
 
 ## Options that we did not take
 
@@ -104,5 +105,5 @@ The first had one violation of the fifth promise, and the others none. Before th
 ## Wrong guesses
 
 - **That the cost of a return was the bottleneck.** Work had gone into that. The 3.4 million who only wait were a third of a mailbox's time before the storm, and 80% of its load after.
-- That the three fortieths would foretell the whole. They gave 1.0 s, and the whole 6.3, on nearly the same code. The whole also had lying mailboxes, vaults with most of theirs dead, and busier tunnels.
+- That the three fortieths would foretell the whole. They gave 1.0 to 3.2 s, and the whole 6.3, on much the same code. The whole also had lying mailboxes, vaults with most of theirs dead, and busier tunnels.
 - That four cores carry 30,000 light devices. They carry 15,000. And one address again ran out of ports, so a first attempt never began.

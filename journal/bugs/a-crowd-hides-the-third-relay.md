@@ -18,3 +18,6 @@ The traces do not record a device's reasons, so it is an inference that this is 
 
 **Test.** The scenario `a-crowd-does-not-hide-the-third-relay` failed 137 seeds of 200, and on TCP all 200. It now fails 1 and none. [That rest](a-crowd-is-slow-to-use-the-third-relay.md) is open.
 Devices that start in such a crowd, and do not return from an outage, passed 80 runs of 80 before the fix, and are unchanged.
+
+**What the fix broke.** Its deadline woke every device 20 s into a round, also one that stood by already. That put off the idle wake, at which a device notices a jump of the clock, and two `stale-*-after-a-short-visit` scenarios failed at one seed of 20.
+The deadline is now set only where it is needed. Those scenarios allow 30 s, where the product may take a minute and 15 s, so they still depend on when that wake falls.

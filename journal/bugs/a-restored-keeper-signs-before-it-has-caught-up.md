@@ -1,6 +1,6 @@
 # A keeper that is put back from a backup signs before it has caught up, and a sync can then miss an edit
 
-State: fixed
+State: open
 
 **Found by** a model, on the real programs. The servers' ages were set back in `pool.json`, in place of a week's wait.
 
@@ -23,3 +23,5 @@ The asking was not measured on a full list.
 **Not built.** A device that holds both editions could see that their anchors disagree, and go on counting the earlier one's mailboxes. That would not help one which never had it.
 
 **Tests.** `TestARestoredKeeperAsksItsMembersBeforeItSigns` fails without the wait, and `TestARestoredKeeperCatchesUpByItself` without the question at a registration. They hold the cause, and not the missed edit.
+
+It counts as open for that remainder, which has no test yet.

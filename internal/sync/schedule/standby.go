@@ -22,7 +22,13 @@ import (
 func (dl *dialler) standbyAt() time.Duration { return dl.s.round.roundAt + tuning.RoundLimit }
 
 // relaysDueAt is when a crowd stops holding back the further relays, after an outage. What is left of the 30 seconds is for meeting there.
-func (dl *dialler) relaysDueAt() time.Duration { return dl.standbyAt() + tuning.RoundLimit }
+// A device that stands by has them already, and need not wake.
+func (dl *dialler) relaysDueAt() time.Duration {
+	if dl.standingBy {
+		return 0
+	}
+	return dl.standbyAt() + tuning.RoundLimit
+}
 
 // needsRelay reports whether a further relay goes on standby ahead of the mailboxes, since the usual servers have not brought agreement in time.
 // They may be the cause of what looks like a crowd. One that has been opened for this stays, as a peer may still need it.
