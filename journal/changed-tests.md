@@ -1404,3 +1404,8 @@ Two transcripts took it that [nobody reads its slot](bugs/a-lost-devices-left-ed
 
 - `remove_several` wanted exit 0 from `get`. It now wants 7 and the warning, and 0 after `held discard`.
 - `remove_misses_an_edit` took either a held edit or an announced one, and now wants it held. It wants exit 7 of `status --check` after the next sync, since until then the copy is local-only, which is exit 4.
+
+## A planted bug that a second rule hid
+
+The planted bug that leaves out the visit to the mailboxes at home was no longer caught: a recovery from a file now goes there anyway, to read its writer's slots. Its scenario is unchanged.
+The bug is now held by a new one, `word-of-a-recovery-is-left-again`, which only a later visit passes: 20 seeds of 20 fail with the bug, and none without. This has had no second reader.
