@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"io"
+	"net"
 	"os"
 	"testing"
 	"time"
@@ -24,9 +25,21 @@ func TestTimeoutsEndConnections(t *testing.T) {
 				t.Errorf("%s: %v, and %d closed for it", what, err, count(why.counter))
 			}
 		}
-		r := start(Config{Limits: Limits{HandshakeTimeout: short}})
-		nc := must(r.connect())
-		must(nc.Write([]byte{22}))
+		// On a busy machine the timeout can rightly end the connection before the client has begun its handshake.
+		var r *rig
+		var nc net.Conn
+		for tries := 1; ; tries++ {
+			r = start(Config{Limits: Limits{HandshakeTimeout: short}})
+			var err error
+			if nc, err = r.connect(); err == nil {
+				_, err = nc.Write([]byte{22})
+			}
+			if err == nil {
+				break
+			} else if tries == 20 {
+				t.Fatal(err)
+			}
+		}
 		expectEnd("an unfinished handshake", nc, r.metrics.closed.handshakeTimeout)
 
 		r = start(Config{Limits: Limits{StallTimeout: short}})

@@ -253,8 +253,15 @@ func TestTheStoreLimitHoldsAndExpiryFreesIt(t *testing.T) {
 	s := open(t, newDisk(vfs.NewMem()), Config{MaxDisk: 8 << 20, Now: now})
 	counter := uint64(0)
 	upload := func(device int) bool {
-		counter++
-		return len(accepted(t, s.Serve(client{box: testBox}, deposit(testBox, device, counter, 10, newPart(1, wire.MaxData)))).Missing) == 0
+		var reply wire.Message
+		// A measuring counts a commit that is under way twice. In so small a store that leaves no room for a head, until the next.
+		eventually(t, "the head is taken", func() bool {
+			counter++
+			reply = s.Serve(client{box: testBox}, deposit(testBox, device, counter, 10, newPart(1, wire.MaxData)))
+			refusal, refused := reply.(*wire.Refusal)
+			return !refused || refusal.Code != wire.RefusedFull
+		})
+		return len(accepted(t, reply).Missing) == 0
 	}
 	taken := 0
 	for device := range 12 {
