@@ -2,7 +2,7 @@
 
 [Security](../docs/security.md) groups these by kind for a reader who is deciding whether to trust Keystead. This entry has each one exactly, with its argument.
 
-A fault counts as a limit only if the device holds the same bytes in the harmless case and the harmful one, or if the only other rule loses more. Anything else is a [bug](../README.md#known-issues).
+A fault counts as a limit only if the device holds the same bytes in the harmless case and the harmful one, or if the only other rule loses more. Anything else is a [bug](../docs/known-issues.md).
 Several faults were [filed as limits by mistake](bugs/C3-faults-that-were-filed-as-limits.md), so each row gives the reason, which a reader can check.
 
 ## The limits
@@ -33,7 +33,7 @@ Several faults were [filed as limits by mistake](bugs/C3-faults-that-were-filed-
 | A newcomer, or a disk that is put back to before the others erased their history, takes their snapshot on its author's word. It keeps what it had, and falls back to that if the author turns out to have been removed. | The edits are gone, as a purge demands, and a value that a false snapshot leaves out looks like a purged one. |
 | A purge is not erased while a paired device is away, or a removal is unconfirmed. Its values stay on disk, hidden and encrypted, and history and old attachments grow, until you sync or remove that device, or confirm. `status` names the command. | A silent device may have signed a removal that has yet to arrive, and a removal of it may be a thief's. To erase is to guess that neither is so. |
 | Nor is a value erased from a snapshot whose key no present device has. It says that something cannot be read, until a device with the key is unlocked or you run `recover --keep-others`. | That snapshot may be the only copy of edits that apply. Whoever cannot open it can neither take a purged value out of it nor tell that it has none. |
-| If a thief has written an edit that no device can open, it stays on disk, and may hold any value that he knew. Reads warn, until `recover --keep-others`. | Only the paper key tells his rubbish from a lost device's last password. That his later, readable edits stay too is a [fault](../README.md#known-issues). |
+| If a thief has written an edit that no device can open, it stays on disk, and may hold any value that he knew. Reads warn, until `recover --keep-others`. | Only the paper key tells his rubbish from a lost device's last password. That his later, readable edits stay too is a [fault](../docs/known-issues.md). |
 | The paper key opens what `purge --now` has ended, in a backup from before it, and on a device that is recovered from one. Change a password that must be dead. | Nothing reaches a file that was written earlier, and the paper key is there to open it. |
 | A thief who comes with an empty folder is a new device, which his removal does not reach. | You said yes at `invite`. Only the newcomer tells what its folder was. |
 | Until it is upgraded, a device on an earlier release can give a thief what it already has and what is saved on it, and two such devices can lose a restore to a purge. The `undo` of 0.4.0 can make a held password the current one everywhere. | The fault is in a program that is already out. Its `undo` looks like any other edit, and to refuse its edits would lose the owner's. |
@@ -58,7 +58,7 @@ for devices that have been away ([places](../docs/spec/sync.md#places)).
 | All of a vault's servers together | Keep devices apart until they meet directly, by bundle, or on one of the further servers that they try when the usual ones fail. | Stop the `stale` warning, or roll a device back. |
 | A stolen locked device, until it is removed | Guess the passphrase offline, at the cost of Argon2id. Open recorded envelopes for its earlier keys, until every peer has heard of the new ones. See device names, the server list, push endpoints and who edited when. Watch and jam the vault's addresses. Sign a backup, and replace one that it can write to. Acknowledge edits that it then destroys. With a copy of a device that is still in use, make that one seem current with a peer. Make held edits apply, by signing a [keep](../docs/spec/membership.md), if some device cannot tell that it is false. Every device announces that, and after a plain removal doubts every value. Fill a mailbox's slots, so that an honest one makes room and draws `server-reset`. Have your other devices post rationed pushes to a public https address of its choice. Leave about 512 KiB of junk in the history through each other device; two stolen devices that pass on each other's can leave more. | Read a record, write one, pair or remove a device, raise an alarm about another device, or move the vault off a mailbox. |
 | A stolen unlocked device, until it is removed | All that the owner can: read, change and purge records, and pair and remove devices. Hide records behind a false checkpoint, as a purge would; unlocked devices that hold the history raise an alarm, unless it claims to have edits that they lack: withheld ones, given-up ones, or ones from version 1. Write under a key that nobody can open, which holds up checkpoints, and so the erasing of purged values, for a week or until it is removed; what it writes after that stays on disk until `recover --keep-others`. Stop the records' logical clock, so that history is ordered by time alone. Use up the 3,500 devices that a vault can ever have, so that the owner must move to a new one. Say that the owner has moved, which stops saves until `paper-key stay`. | Remove the paper key, destroy what it purges on another device before 30 days are up, make another device seem to have signed anything, change the membership or the server list unannounced, or keep the owner from changing that list. |
-| A removed device | Wake a phone, until that gets a new endpoint. Read what it had, and what a device writes before hearing of the removal. Watch and jam the vault's first address, and so delay a device that has not heard of the removal, or fail a `sync` that no device answers. Pose there as a device that yours has yet to meet, so that `sync` exits 7 for one week in five. Replace a backup file that it can write to, by an older one or by one of its own; `recover` says who signed it and when, through which devices that one was paired, and which it shows as removed; or that nobody signed it. Have an edit applied that reached its remover before the removal was signed. Stay in through a machine that it paired before its removal, until that is removed too; `devices remove` names those that it knows of. Know the current address, if another removal crossed its own, until an unlocked device has both. Reach a device that has not yet heard of the removal, and through it remove the others, until you list them in `devices remove --paper`. Be believed by such a device until it hears, and with a program of his own hand it a false snapshot, for which it erases nothing. | Otherwise read later edits, or have its own applied on a device that has heard of the removal, whatever it renews, pairs or removes, and even when it is paired again. The [known faults](../README.md#known-issues) have the exceptions. |
+| A removed device | Wake a phone, until that gets a new endpoint. Read what it had, and what a device writes before hearing of the removal. Watch and jam the vault's first address, and so delay a device that has not heard of the removal, or fail a `sync` that no device answers. Pose there as a device that yours has yet to meet, so that `sync` exits 7 for one week in five. Replace a backup file that it can write to, by an older one or by one of its own; `recover` says who signed it and when, through which devices that one was paired, and which it shows as removed; or that nobody signed it. Have an edit applied that reached its remover before the removal was signed. Stay in through a machine that it paired before its removal, until that is removed too; `devices remove` names those that it knows of. Know the current address, if another removal crossed its own, until an unlocked device has both. Reach a device that has not yet heard of the removal, and through it remove the others, until you list them in `devices remove --paper`. Be believed by such a device until it hears, and with a program of his own hand it a false snapshot, for which it erases nothing. | Otherwise read later edits, or have its own applied on a device that has heard of the removal, whatever it renews, pairs or removes, and even when it is paired again. The [known faults](../docs/known-issues.md) have the exceptions. |
 | Someone with a device's [tickets](../docs/spec/datagrams.md), or a server's `tickets.key` | On the path, read that device's datagrams, or those of all the server's devices, and pose as the server in all but receipts: see which box an address uses, and withhold or delay. Take a device's lease. With the server's file, also open datagrams that were recorded in the last 30 days; the envelopes inside stay sealed. | Do more to a vault than a relay can, sign a receipt, or have an honest mailbox blamed. Use a ticket more than 30 days after its handshake. |
 | Someone who forges source addresses | Have a server send a third party three times what he sends, within that address's rate. Crowd out datagrams with a flood from many addresses. After a server's crash, have one recorded request served again, and see its reply's size. | Use up another address's allowances, or end its lease. |
 | Someone on the local network | Replay a recorded announcement, to learn whether that vault's device is present. | Open a link, or tell whose vault it is. |

@@ -1,7 +1,7 @@
 # The long runs on version 2
 
 **Decision.** Version 2 does not yet pass 100,000 seeds. What fails is listed here with seeds that replay it, and in
-[docs/security.md](../README.md#known-issues). Each change to a check had a [second reading](changed-tests.md).
+[the known issues](../docs/known-issues.md). Each change to a check had a [second reading](changed-tests.md).
 
 ## Where it stands
 

@@ -490,7 +490,7 @@ and not repeated since, unless a commit is named: so all of those were on versio
 | 87 | history | An edit that was given up is copied when a device comes back with it; salvaged values end what they replaced | not checked | the simulator only |
 | 88 | upgrading | A field that a held edit of version 1 would change reads as unset, or warns | not checked | the authors' tests only |
 | 89 | changelog, README | Fewer dials in an outage; 22,500 devices recover in 12 s; a faster first sync | not checked | needs the fleet and the benchmarks |
-| 90 | security | A slow link gets 30 s plus 1.5 times what it needs for the bytes | in part | `slow` and the single cases. Not at 64 kbit/s with changes of membership, which is a [known fault](../README.md#known-issues) |
+| 90 | security | A slow link gets 30 s plus 1.5 times what it needs for the bytes | in part | `slow` and the single cases. Not at 64 kbit/s with changes of membership, which is a [known fault](../docs/known-issues.md) |
 
 One product change followed that check: a warning in upgraded vaults (165c103). `keystead-lab promises --seed 103` ran once on it, and all 31 checks held.
 

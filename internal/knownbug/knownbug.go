@@ -1,5 +1,5 @@
 // Package knownbug marks a test as expected to fail. Such a test runs, passes while
-// its bug shows, and fails once the bug is gone, so that the README's list stays true.
+// its bug shows, and fails once the bug is gone, so that docs/known-issues.md stays true.
 package knownbug
 
 import (
@@ -23,7 +23,7 @@ func Shows(t testing.TB, bug string, wrong error) {
 	case !strings.Contains(string(entry), "\nState: open"):
 		t.Errorf("the journal does not list %s as open", bug)
 	case wrong == nil:
-		t.Errorf("known bug %s no longer shows: make this a plain test, and update the journal and the README", bug)
+		t.Errorf("known bug %s no longer shows: make this a plain test, and update the journal and docs/known-issues.md", bug)
 	default:
 		t.Logf("known bug %s: %v", bug, wrong)
 	}

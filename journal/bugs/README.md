@@ -3,7 +3,7 @@
 One file for each bug, or for several with one cause: who found it, how it showed, the cause, the fixes that failed, the test, and the cost. All finders were models or the simulator.
 The letter gives the kind: **L** lost data or a false "synced", **S** security, **W** a wrong answer, **H** an edit that does not arrive, **C** a check that fails by chance.
 
-An open bug's test goes through `internal/knownbug`: it passes while the bug shows, and fails once it is gone. The few open ones with no test say why.
+[The known issues](../../docs/known-issues.md) give the open ones in a user's words. An open bug's test goes through `internal/knownbug`: it passes while the bug shows, and fails once it is gone. The few open ones with no test say why.
 [What the fixes cost](../cost-of-the-fixes.md) has the measurements that cover several.
 
 ## Open
