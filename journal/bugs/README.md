@@ -68,6 +68,7 @@ Each of these has the argument why no program could do better, a second reading 
 
 - [C1. `doctor` fails a peer that is about to answer](C1-doctor-judges-a-busy-peer-too-soon.md)
 - [C1. Two server tests fail on a busy machine](C1-server-tests-on-a-busy-machine.md)
+- [C1. The proxy's test counted the kernel's answer to a closed socket](C1-the-kernel-answers-a-closed-socket.md)
 - [C1. `sync` gave up on mailboxes whose disk was busy](C1-sync-gives-up-on-a-busy-disk.md)
 - [C1. Tests that a stall of the disk failed](C1-tests-under-a-stall.md)
 - [C1. Three tests failed once each on a busy machine](C1-three-tests-fail-in-a-stall.md)
