@@ -37,6 +37,18 @@ Rows 13 and 14 are [stated limits](../../docs/security.md#limits-that-no-design-
 
 **Not reproduced.** Row 13's "after pairing again before any peer had the purge" was tried with the real library, with two devices and with a third away. The held purge was accepted, and the paper key then brought nothing back on that folder.
 
+## With no test
+
+Each link has the cause.
+
+- The extension guesses [which masked field](extension-takes-the-wrong-field.md) has the new password, and a site that [scrambles it early](extension-saves-a-scrambled-password.md) can mislead it.
+- In a crowd, a device with no UDP and no gateway is [back on its mailboxes after 12 to 22 s](mailboxes-are-back-late-after-an-outage.md).
+- A device that waits for [a rotted snapshot](what-a-rotted-snapshot-still-costs.md) cannot save.
+- A backup folder that is set [while its disk is not mounted](../backups-that-happen.md#a-folder-that-is-not-mounted) is not noticed.
+- [A passkey's request](../unlocking.md) cannot unlock the vault.
+- [`devices retire`](../retiring.md) may ask for a needless `purge --now`.
+- On Windows, a peer [can answer from another address](H5-peer-answers-from-another-address.md).
+
 ## The other notes
 
 | Verdict | Notes |
