@@ -63,7 +63,7 @@ for devices that have been away ([places](../docs/spec/sync.md#places)).
 | Someone who forges source addresses | Have a server send a third party three times what he sends, within that address's rate. Crowd out datagrams with a flood from many addresses. After a server's crash, have one recorded request served again, and see its reply's size. | Use up another address's allowances, or end its lease. |
 | Someone on the local network | Replay a recorded announcement, to learn whether that vault's device is present. | Open a link, or tell whose vault it is. |
 | Someone who sees a pairing code | Ask to be paired first. Learn up to four of the vault's servers, with their tokens. With `invite --yes`, succeed. | Match the check words, or lead the newcomer into another vault. |
-| Someone with the paper key and a copy or backup | Everything, in that vault. Unnoticed, he can read the edits that any device leaves in a mailbox. With a backup he can also open and forge its writer's letters, until that has new keys. | Read or enter the vault to which [`paper-key replace`](../docs/use/guide.md#the-paper-key) moves. What he writes in the old one afterwards can only come there as held. |
+| Someone with the paper key and a copy or backup | Everything, in that vault. Unnoticed, he can read the edits that any device leaves in a mailbox. With a backup he can also open and forge its writer's letters, until that has new keys. | Read or enter the vault to which [`paper-key replace`](../docs/use/emergencies.md#the-paper-key) moves. What he writes in the old one afterwards can only come there as held. |
 
 A thief and the owner hold the same kind of keys, so no rule can tell them apart. A removal therefore shows as pending, by name, until every device has
 heard of it. If a thief wins, `keystead recover` takes the vault back from any surviving copy. Change the passwords
