@@ -7,8 +7,8 @@ import (
 
 	"keystead.example/keystead/internal/device/driver"
 	"keystead.example/keystead/internal/device/naming"
+	"keystead.example/keystead/internal/lists"
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/vault/members/membership"
 	"keystead.example/keystead/internal/vault/records"
 )
 
@@ -25,7 +25,8 @@ type RecentChanges struct {
 	// set his clock back, but on a device that was paired lately they are the owner's whole past. Ask about them apart.
 	Older []Edit `json:"older"`
 	// Beneath has the edits of that time, by devices that were removed before, whose values Undo would bring back.
-	// A thief may have had those devices too. Vault.Undo takes them, with the others or afterwards.
+	// A thief may have had those devices too, unless their retirement is confirmed. Vault.Undo takes them, with the others or afterwards.
+	// It takes an edit whole, so all of an edit's entries are here, though only one may lie beneath.
 	Beneath []LogEntry `json:"beneath"`
 	// Purges are as in Vault.Purges. Unpurge undoes them, with the paper key.
 	Purges []LogEntry `json:"purges"`
@@ -42,7 +43,7 @@ func (v *Vault) RecentChanges(since time.Time, namesOrIDs ...string) (RecentChan
 	var gone map[string]bool
 	err := v.driver.View(func(c *core.Core) error {
 		out.Since = cmp.Or(since, recordTime(c.Replica.Timeline.Now()).Add(-lately))
-		gone = goneDevices(c.Replica.Roster())
+		gone = v.lostDevices()
 		ids, err := naming.FindAll(c, namesOrIDs)
 		for _, id := range ids {
 			for earlier := range c.Replica.Roster().Folder(c.Replica.Roster().Get(id)) {
@@ -74,14 +75,14 @@ func (v *Vault) RecentChanges(since time.Time, namesOrIDs ...string) (RecentChan
 	return out, err
 }
 
-// goneDevices has the IDs of the devices that are not paired, under those keys or later ones.
-func goneDevices(roster *membership.Roster) map[string]bool {
-	gone := map[string]bool{}
+// lostDevices has the IDs of the devices that are neither paired nor retired, under those keys or later ones. It must be called under the lock.
+func (v *Vault) lostDevices() map[string]bool {
+	gone, roster := map[string]bool{}, v.driver.Replica().Roster()
 	for _, m := range roster.Members {
 		gone[m.ID.String()] = true
 	}
 	for _, m := range roster.Members {
-		if m.Paired() {
+		if m.Paired() || v.retirementOf(m) == RetirementConfirmed {
 			for id := range roster.Folder(m) {
 				delete(gone, id.String())
 			}
@@ -90,27 +91,42 @@ func goneDevices(roster *membership.Roster) map[string]bool {
 	return gone
 }
 
-// sortOut fills Edits and Beneath from a log.
+// sortOut fills Edits and Beneath from a log, in which the entries of one edit stand together.
 func (r *RecentChanges) sortOut(log []LogEntry, gone map[string]bool) {
-	type place struct{ path, field string }
-	uncovered := map[place]bool{} // by undoing the newer entries
-	for _, e := range log {
-		fields := e.Fields
-		if len(fields) == 0 {
-			fields = []string{""} // its path, or whether it is in use
+	uncovered := map[fieldAt]bool{} // by undoing the newer edits
+	liesBeneath := func(e LogEntry) bool {
+		return gone[e.DeviceID] && e.Action != ActionCopy && !e.Purged && slices.ContainsFunc(fieldsOf(e), func(f fieldAt) bool { return uncovered[f] })
+	}
+	for len(log) > 0 {
+		n := 1
+		for n < len(log) && log[n].Edit == log[0].Edit {
+			n++
 		}
-		named := slices.Contains(r.DeviceIDs, e.DeviceID)
-		beneath := !named && gone[e.DeviceID] && e.Action != ActionCopy && !e.Purged &&
-			slices.ContainsFunc(fields, func(field string) bool { return uncovered[place{e.Path, field}] })
-		if named {
-			r.Edits = append(r.Edits, e)
-		} else if beneath {
-			r.Beneath = append(r.Beneath, e)
+		edit, undone := log[:n], true
+		switch log = log[n:]; {
+		case slices.Contains(r.DeviceIDs, edit[0].DeviceID):
+			r.Edits = append(r.Edits, edit...)
+		case slices.ContainsFunc(edit, liesBeneath):
+			r.Beneath = append(r.Beneath, edit...)
+		default:
+			undone = false
 		}
-		for _, field := range fields {
-			uncovered[place{e.Path, field}] = named || beneath
+		for _, e := range edit {
+			for _, f := range fieldsOf(e) {
+				uncovered[f] = undone
+			}
 		}
 	}
+}
+
+type fieldAt struct{ path, field string }
+
+// fieldsOf returns what an entry wrote. A field with no name stands for the record's path, or whether it is in use.
+func fieldsOf(e LogEntry) []fieldAt {
+	if len(e.Fields) == 0 {
+		return []fieldAt{{e.Path, ""}}
+	}
+	return lists.Map(e.Fields, func(field string) fieldAt { return fieldAt{e.Path, field} })
 }
 
 // undoable returns the edits of some entries that Undo takes, each once.

@@ -72,7 +72,7 @@ func sayBeneath(recent keystead.RecentChanges) []keystead.Edit {
 	if len(recent.Beneath) == 0 {
 		return nil
 	}
-	console.Warn("that undo brings back values which were saved by a device that was removed before:")
+	console.Warn("that undo brings back values from these edits, by a device that was removed before:")
 	sayChanges(keystead.RecentChanges{Edits: recent.Beneath})
 	edits := lists.Map(recent.Beneath, func(e keystead.LogEntry) keystead.Edit { return e.Edit })
 	slices.Sort(edits)
@@ -93,6 +93,22 @@ func sayChanges(recent keystead.RecentChanges) {
 	prose.WriteTable(os.Stderr, slices.Concat(newest(recent.Purges, reviewedEdits), newest(recent.Edits, reviewedEdits)), describe.LogRow)
 	if more := max(len(recent.Edits)-reviewedEdits, 0) + max(len(recent.Purges)-reviewedEdits, 0); more > 0 {
 		console.Say("and %d more, which `keystead log` lists", more)
+	}
+	sayReach(recent.Edits)
+}
+
+// sayReach says how much an undo takes, since one edit may be a whole import.
+func sayReach(entries []keystead.LogEntry) {
+	changed, made := map[string]bool{}, 0
+	for _, e := range entries {
+		if changed[e.Path] = true; e.Action == keystead.ActionCreate {
+			made++
+		}
+	}
+	if made = min(made, len(changed)); made > 0 {
+		console.Warn("to undo all of that changes up to %s, and moves up to %d of them to the trash", prose.Count(len(changed), "record"), made)
+	} else if len(entries) > reviewedEdits {
+		console.Warn("to undo all of that changes up to %s", prose.Count(len(changed), "record"))
 	}
 }
 

@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"bytes"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -168,4 +169,52 @@ func TestUndoingARemovalAsksApartAboutEditsThatOnlyArrivedLately(t *testing.T) {
 			t.Errorf("get %s says:\n%s", path, got)
 		}
 	}
+}
+
+// importedElsewhere returns a household in which "desktop" has made 30 records in one edit, and has gone. A stolen phone has changed one.
+func importedElsewhere(t *testing.T, leave func(h *household, desktop *keystead.Vault)) *household {
+	h := newHousehold(t)
+	desktop := h.pair(h.laptop, "desktop", h.now)
+	var logins []keystead.Change
+	for i := range 30 {
+		logins = append(logins, keystead.Change{Path: fmt.Sprint("site", i), Set: map[string]string{"password": "good"}})
+	}
+	_, err := desktop.Put(logins...)
+	h.ok(err)
+	if !poll(func() bool { s, _ := desktop.Status(); return s.LocalOnly == 0 }) {
+		t.Fatal("the laptop does not get the records")
+	}
+	leave(h, desktop)
+	h.set(h.pair(h.laptop, "phone", h.now), "site7", "bad")
+	h.ok(h.laptop.Close())
+	return h
+}
+
+func TestUndoingARemovalLeavesARetiredDevicesEditsAlone(t *testing.T) {
+	t.Parallel()
+	h := importedElsewhere(t, func(h *household, desktop *keystead.Vault) {
+		_, err := desktop.Retire(h.ctx)
+		h.ok(err)
+		h.ok(h.laptop.ConfirmRetirement("desktop"))
+	})
+	removeAtTerminal(t, h, "phone", [2]string{"for good?", "y"}, [2]string{"Undo them?", "y\ny"}).exits(0)
+	if got := h.run("ls"); strings.Count(got, "site") != 30 || !strings.Contains(h.run("get", "site7"), "good") {
+		t.Errorf("ls says:\n%s", got)
+	}
+}
+
+func TestAnOfferToUndoSaysHowManyRecordsItWouldTrash(t *testing.T) {
+	t.Parallel()
+	const size = "changes up to 30 records, and moves up to 30 of them to the trash"
+	sure := [2]string{"for good?", "y"}
+	t.Run("its own edit", func(t *testing.T) {
+		t.Parallel()
+		h := importedElsewhere(t, func(*household, *keystead.Vault) {})
+		removeAtTerminal(t, h, "desktop", sure, [2]string{size, "n"}).exits(0)
+	})
+	t.Run("an edit beneath", func(t *testing.T) {
+		t.Parallel()
+		h := importedElsewhere(t, func(h *household, _ *keystead.Vault) { h.ok(h.laptop.RemoveDevice("desktop")) })
+		removeAtTerminal(t, h, "phone", sure, [2]string{"Undo them?", "y"}, [2]string{size, "n"}).exits(0)
+	})
 }
