@@ -700,6 +700,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [`audit` listed nothing after a removal under a wrong clock](audit-trusts-the-removers-clock.md)
 - [`backup` and `export` ignored a failed flush of the folder](backup-ignores-a-failed-flush.md)
 - [`backup` is silent about a lost earlier version of an attachment, of which `backup verify` warns](backup-is-silent-about-a-lost-earlier-attachment.md)
+- [Automatic backups ended with no word when their device was lost](backups-ended-with-their-device.md)
 - [`both` refused `--metrics-listen` and `--ws-listen`](both-lacks-two-options.md)
 - [An address that accepted and failed hid a working one](broken-address-hides-a-working-one.md)
 - [A browser that was approved for one vault could read the next in that folder](browser-approval-outlives-its-vault.md)
@@ -898,6 +899,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [One site was offered another's password](two-sites-logins-merge.md)
 - [Two clocks that are equally slow delete the attic at once](two-slow-clocks-end-the-attic.md)
 - [Two updates of one login from the browser conflict with each other](two-updates-from-the-browser-conflict.md)
+- [After a removal, two yeses moved a whole import to the trash](two-yeses-trashed-an-import.md)
 - [`undo --device NAME` also reverted the device that replaced it](undo-by-name-reverts-the-replacement-device.md)
 - [`undo --paper` listed a held password as the owner's own](undo-paper-gives-a-thiefs-password-to-the-owner.md)
 - [`undo --paper` split a record whose purge had crossed an acceptance](undo-paper-splits-a-record-with-a-void-copy.md)

@@ -21,5 +21,3 @@ A test that is named here is expected to fail. The other faults have none, and m
 - `list sign` cannot see a wrong key on an edited list. Test: `TestSigningAnEditedListWarnsOfAnotherKey`.
 - `run` still loses about one in 1,000 signals that are sent in its first 15 ms. A model tester measured that.
 - A second `--clip` of one password is cleared by the first one's timer. Test: `TestASecondCopyOutlastsTheFirstOnesTimer`.
-- Backups end with no warning when the one device that made them is lost, and `status` is "ok" with none.
-- `devices remove` offers to undo a retired device's edits too. A model tester saw once that two yeses hid all 900 imported logins, which `export` still had.

@@ -76,6 +76,13 @@ func (a *app) offerBackups() {
 	console.Say(later)
 }
 
+// warnOfEndedBackups follows the loss of a device. The folder is one device's setting, and no other can tell who had it.
+func warnOfEndedBackups(dir string) {
+	if saved, err := settings.Read(dir); err == nil && saved[backupFolder] == "" {
+		console.Warn("this device makes no automatic backups; if the one that made them is gone, they have ended: run `keystead config set backup-folder DIR`")
+	}
+}
+
 // keepBackups has a daemon do that whenever it has the vault open. It reads the file anew each time, since `config set` applies at once.
 func (a *app) keepBackups(cfg *daemon.Config) {
 	before, dir := cfg.Opened, cfg.Options.Dir
@@ -95,7 +102,7 @@ func (a *app) keepBackups(cfg *daemon.Config) {
 func (a *app) printBackups(s keystead.Status) {
 	switch {
 	case s.BackupFolder == "":
-		a.line("backups:    off (`keystead config set backup-folder DIR`)")
+		a.line("backups:    off on this device; unless another makes them, run `keystead config set backup-folder DIR`")
 	case s.LastBackup == nil:
 		a.line("backups:    none yet in %s", s.BackupFolder)
 	default:

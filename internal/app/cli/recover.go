@@ -176,6 +176,9 @@ func (a *app) recoverCmd() *cobra.Command {
 			console.Say("Every other device is removed. Run `keystead sync`, then pair those you still have with `keystead invite`.")
 		}
 		a.saySettings()
+		if backup != "" || !keepOthers || len(keep) > 0 {
+			warnOfEndedBackups(cfg.Options.Dir)
+		}
 		return nil
 	})
 	cmd.Long = `Take the vault back with the paper key, read from a prompt or stdin.

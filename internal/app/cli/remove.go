@@ -80,6 +80,9 @@ func (a *app) removeDeviceCmd() *cobra.Command {
 		console.Say("The removed device keeps what it already held. If it was stolen, change those passwords: `keystead audit --kind exposed` lists what is left to do.")
 		console.Say("Edits that it had not synced stay behind. If you still have it, look at its `keystead status` before you wipe it: pairing its folder again brings them.")
 		a.warnUnprotected()
+		if removesComputer(plans, before.Devices) {
+			warnOfEndedBackups(a.folder)
+		}
 		if err := a.offerCutOff(plans, before.Devices, !yes); err != nil {
 			return err
 		}
@@ -154,6 +157,13 @@ func allRemoved(plans []keystead.Removal) (all []keystead.DeviceName) {
 		all = append(all, slices.DeleteFunc(slices.Clone(roll.Removed), func(d keystead.DeviceName) bool { return removes(plans, d.ID) })...)
 	}
 	return all
+}
+
+// removesComputer reports whether the plans remove more than browsers, which have no backup folder.
+func removesComputer(plans []keystead.Removal, devices []keystead.Device) bool {
+	return slices.ContainsFunc(allRemoved(plans), func(removed keystead.DeviceName) bool {
+		return slices.ContainsFunc(devices, func(d keystead.Device) bool { return d.ID == removed.ID && d.Browser == nil })
+	})
 }
 
 func namesIn(plans []keystead.Removal) string {

@@ -41,6 +41,7 @@ const tellOfRemoval = (devices) =>
       "It keeps what it already held. If it was stolen, change those passwords: Records lists them under “Passwords to change”.",
       "Edits of its that arrive from now on are held, and show under Review.",
       "Devices shows which of the others have yet to hear of this. Review asks about any that it had paired.",
+      "If it was the computer that made the automatic backups, they have ended. Run “keystead config set backup-folder DIR” on another.",
     ]),
   );
 
