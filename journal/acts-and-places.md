@@ -34,7 +34,7 @@ both, which leaves the tablet alone but keeps new passwords from the thief.
 
 ## Home
 
-**Problem.** A removal moves the vault to new addresses. The starting design kept a mailbox at each earlier address while a peer
+**Problem.** A removal moves the vault to new addresses. The first design kept a mailbox at each earlier address while a peer
 was unconfirmed or unheard. But a device restored to before a removal had confirmed it, and phones are nearly always
 unheard, so in practice every address would stay open, one more per removal.
 

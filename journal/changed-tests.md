@@ -131,7 +131,7 @@ A model that wrote none of them read the changes to tests, checks and scenarios 
 | `TestTLSIsSmallAndPinned` (1,000 bytes to 850), the report's test | Stricter |
 | The helpers of the history and records tests, and the daemon's rest | Follow deliberate changes. `history.Base` has no test of its own beyond its tips |
 
-### Changed by that reviewer
+### Changed by that model
 
 The last section checks these.
 
@@ -166,7 +166,7 @@ and no run showed an endless round of corrections.
 
 ## A third check
 
-A model that wrote none of them read that reviewer's changes, and the changes to tests from aec83f5 to 98c3b52.
+A model that wrote none of them read that model's changes, and the changes to tests from aec83f5 to 98c3b52.
 
 | Change | Verdict |
 |---|---|
@@ -176,7 +176,7 @@ A model that wrote none of them read that reviewer's changes, and the changes to
 | `synced`, seed 1355 | Sound, and only under `betray`. `lost-edit` still looks for that edit |
 | A second false checkpoint in a day | **Looser**, as it says, and `security.md` concedes the loss |
 
-### Changed by the third reviewer
+### Changed by the third model
 
 The next section checks these. After them, 19,877 seeds with `--traitor checkpoints` passed, until the run's time was up.
 
@@ -193,7 +193,7 @@ text, and was repaired and run later; the others ran at a9c781c, in two parts be
 
 ## A fourth check
 
-A model that wrote none of them read the third reviewer's changes, and ran the simulator with each new excuse taken out or narrowed.
+A model that wrote none of them read the third model's changes, and ran the simulator with each new excuse taken out or narrowed.
 
 | Change | Verdict |
 |---|---|
@@ -225,7 +225,7 @@ It was not kept: such a device would notice a real restore in that range only by
 | simulator: `equivocation` about a device that signed a false checkpoint | Sound: it accuses only the liar, and its proof must verify |
 | `TestEveryServerCanLieAtOnce` spells out the nine lies | Stricter: it no longer takes its list from the code |
 
-### The fleet's checker, changed by the fourth reviewer
+### The fleet's checker, changed by the fourth model
 
 The next section checks these. They come from 18 small workloads and 96 random ones, which restore, wipe and remove far more of a vault
 than the shipped ones. Each has a test. Every row but the last two makes the checker accept something that it used to refuse.
@@ -246,7 +246,7 @@ The violations that were the product's stay violations. [The lab's page](../docs
 
 ## A fifth check
 
-A model that wrote none of them read the fourth reviewer's changes to the checker, and the changes to tests from 2733bbc to b090b47.
+A model that wrote none of them read the fourth model's changes to the checker, and the changes to tests from 2733bbc to b090b47.
 Nothing in `lab/promises` changed in that range, and a second reading of its earlier changes agrees with the table above.
 
 | Change | Was the old form wrong? | Is the new one as strict? |

@@ -5,7 +5,7 @@ The checker reimplements no merge, and counts an interrupted wait as a sample. [
 they stand; the readings below say how they got there.
 
 ## The problem
-The product's own counters cannot be the evidence that it is right. The checker was written from the five promises, the starting design
+The product's own counters cannot be the evidence that it is right. The checker was written from the five promises, the first design
 and the library's public declarations, without reading the sync, merge or membership code. It has to judge 20,000
 devices on 1,000 machines, with clocks that disagree and files that go missing, from at most 60 MB.
 
@@ -84,7 +84,7 @@ That extrapolates to 6 MB on top of the 32 MB of the 1,000-machine run; its smal
 A model that had read the sync core later edited the checker. So another, which had not, first wrote down what each key and
 figure must mean, and then held every rule against that.
 
-It read the brief, the starting design, the specifications of workloads and commands, `README.md`, and in `docs/` the guide,
+It read the project's goals, the first design, the specifications of workloads and commands, `README.md`, and in `docs/` the guide,
 `security.md`, `protocol.md`, `records.md` and `lab.md`. After writing its list, it read `docs/develop/checker.md`, this file,
 `changed-tests.md`, the event types and file reader of `lab/record`, and all of `lab/checker` but `scale_test.go`. It opened no Go file of the root,
 `internal`, `cmd`, the simulator, the fleet or the liars, and used `keystead-lab` only as a program.
@@ -144,7 +144,7 @@ its socket, which is no delivery. They also showed two faults of the product:
   with an edit made 10 s after the removal. The earlier checker fails this too.
 
 ## A third blind reading
-Another model read the second reader's five changed tests, and decided the rules that it left open. It read the brief, the starting
+Another model read the second reader's five changed tests, and decided the rules that it left open. It read the project's goals, the first
 design, the specification of workloads, `docs/`, `lab/record` and `lab/checker`, and the library's public declarations. It opened no Go file of the
 product, the simulator, the fleet or the liars. A rule stood unless a sound product that follows the documents could fail it.
 
@@ -231,7 +231,7 @@ The records of the nine full-size workloads pass all these rules.
 The clean records of "wrong kind" and "a branch that comes back" gained the alarms that the new demand wants. Their doctored details are the same.
 
 ## A fourth blind reading
-Another model checked the third reading's changes against the brief, the starting design, the specification of workloads and `docs/`, before it
+Another model checked the third reading's changes against the project's goals, the first design, the specification of workloads and `docs/`, before it
 opened any code of the product. It read `contents.go`, `forks.go`, `sight.go`, `authentic.go`, `forgeries.go`, `converged.go`, and the changed parts of
 `replay.go`, `findings.go` and `durable.go`. Each old rule was wrong. Four of the new ones let a doctored fault through, and are now narrower.
 
@@ -257,7 +257,7 @@ An earlier run of it failed only "three or more always need one entry". A relay 
 The record cannot say whether they were read, so that rule may fail a sound device. It stands.
 
 ## A fifth blind reading
-Five real records were judged from the brief, the specification of workloads and `docs/`, with no sight of the product. Two rules were wrong, and three verdicts stand.
+Five real records were judged from the project's goals, the specification of workloads and `docs/`, with no sight of the product. Two rules were wrong, and three verdicts stand.
 
 | Record | Verdict |
 |---|---|

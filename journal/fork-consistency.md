@@ -81,14 +81,14 @@ earlier than the moment when *we* issued the statement that it names. Only our o
 The first does not fit a 16 kB wake. The second fails the case that matters, a writer who has gone to sleep. We chose
 the third, and accept that a mailbox which hides only acknowledgements goes unproved: any honest path carries those.
 
-The starting design kept, per peer, the first receipt that it had not echoed. We first thought this necessary, since a
+The first design kept, per peer, the first receipt that it had not echoed. We first thought this necessary, since a
 liar can show the writer everything and make its *later* receipts cover the victim's. But the victim's next check-in
 raises its counter again, and is then incomparable with whichever receipt it holds. The latest one is enough.
 
 It also had a mailbox say that it is behind when shown a receipt ahead of its disk. The device can work that
 out itself, so it presents only a 16-byte incarnation, and the mailbox verifies nothing.
 
-A conviction is a revision, although the starting design let a link key sign only keeps. As gossip it would have needed its own
+A conviction is a revision, although the first design let a link key sign only keeps. As gossip it would have needed its own
 acknowledgement, storage and bounds; as a revision it is delivered, stored and agreed on by machinery that exists.
 The cost is that a stolen locked device can move the vault off mailboxes, though never off the last ones.
 

@@ -58,7 +58,7 @@ chance of a proof, so the receipt is stored, within a second (`receipt-survives-
 ## A fourth mailbox while the relays are down
 
 With every relay down, a vault whose three mailboxes all lied waited for the relays: 40 and 45 s on one machine, 111 and 184 s on
-1,000. The brief allows that, but an honest mailbox was one rank away. The writer can tell that nobody answers. The reader cannot,
+1,000. The promises allow that, but an honest mailbox was one rank away. The writer can tell that nobody answers. The reader cannot,
 since its peers might as well be asleep, and whatever the writer says goes through the liars.
 
 | Option | Verdict |

@@ -2,7 +2,7 @@
 
 State: fixed
 
-**Found by** the first whole run of `-plant` after this round's fixes. Until then only the bugs' texts had been checked.
+**Found by** the first whole run of `-plant` after a long series of fixes. Until then only the bugs' texts had been checked.
 
 **How it showed.** No user saw it. With one of 15 rules taken out, the test that was written for it still passed. So a change that broke such a rule might have gone unnoticed.
 

@@ -2,18 +2,18 @@
 
 State: fixed
 
-**Found by** a model that listed what the brief and the documents promise. It found 16 contradictions at 49c67af, and another reading found fixable faults under "limits that no design removes".
+**Found by** a model that listed what the project's goals and the documents promise. It found 16 contradictions at 49c67af, and another reading found fixable faults under "limits that no design removes".
 
 **Cause.** A summary was written once, and the exception that a later fix or failure brought went only to the page of details. Twice the promise itself was reworded to fit a check.
 
-**Fix.** Each was held against today's code. Where the code falls short of the brief, the promise has the brief's words and the gap is a known fault.
+**Fix.** Each was held against today's code. Where the code falls short of the goals, the promise has the goals' words and the gap is a known fault.
 
 | Subject | What is true | What changed |
 |---|---|---|
 | Slow links | The promise is 30 s. No link carries bytes faster than its rate, and beyond that Keystead is [sometimes late](H5-late-on-slow-paths.md) | The README and `security.md` lose their additions to the promise. The rate is a limit, and the rest a known fault |
 | The five promises | There are known faults, of thieves, clocks, crowds and slow paths | `security.md` names the known faults where it states the promises |
 | Asking again | `awayGap` is 26 s, [with no end](H5-devices-stop-asking.md). Only calls about attachments alone, and a suspended device's, slow down | `tuning.md` was already right. `protocol.md` has the 26 s and the exceptions |
-| History | A checkpoint keeps 10 old values of a field (`HistoryDepth`), within an allowance. The brief promises no history | `history --help`, `Vault.History` and `cli.md` say so. The code is as it was, so the old "every value" is withdrawn, not met |
+| History | A checkpoint keeps 10 old values of a field (`HistoryDepth`), within an allowance. The goals promise no history | `history --help`, `Vault.History` and `cli.md` say so. The code is as it was, so the old "every value" is withdrawn, not met |
 | Purge | The paper key undoes one for 30 days | `Vault.Purge` no longer says "for good" |
 | Kinds of finding | `server-refusal` is a warning | `security.md` had gained it. `cli.md` lists it |
 | A removed device's edits | They [no longer apply](S1-removed-device-edits-apply.md) on a device that has erased its history | Both pages were already right. The table of attackers names the known faults that are left, and drops a way in by a wrong clock that is closed |

@@ -40,7 +40,7 @@ The checker [now tells the two apart](C2-a-late-file-counts-as-lost.md).
   The device queues a finding in the step that makes the exchange, so the delay was the reader's wait for a processor. The checker was left as it is.
 - *Not traced.* Whether a busy processor looks like a narrow link, so that a device closes paths that it needs.
 
-**Tried.** Dials were [paced](../redials.md), before this round. In it, standby was put off for one to two minutes after an outage if every peer had spoken since. That brought the small run back to 6,500 connections.
+**Tried.** Dials were [paced](../redials.md) first. Later, standby was put off for one to two minutes after an outage if every peer had spoken since. That brought the small run back to 6,500 connections.
 A model tester (the fixes) then restarted idle servers for 3 s and moved a phone behind a firewall: its password came after 104 s, not 10.
 A second form waited only if answers had been late since the outage, and no peer was missing. It still failed that case in 3 simulated seeds of 100, and missed the crowd in 43 of 100.
 A device has no sign that its peer has moved, so any such wait breaks the promise for some quiet vault in order to help a crowded one. It was undone, and the scenario `standby-returns-after-a-quiet-restart` keeps it out.

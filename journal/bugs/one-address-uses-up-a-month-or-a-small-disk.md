@@ -18,7 +18,7 @@ Counting the addresses that a server has seen would need no flag, but a househol
 **Tests.** `TestAnAddressGetsAPartOfTheDiskThatThereIs`, `TestASiteIsHeldToItsRationAndOthersAreNot`, and `TestOneAddressCannotUseUpAPublicServersMonth`, which failed before. Its public server is now one on a list, and it also holds that a household's is not slowed.
 
 **Open: a server with no token that follows no list.** That is any server on a list that is kept by hand, and the guide's own `both`, if given a cap. On the real programs, with a cap of 40 MB, one address that sent attachments had used 39.4 MB after five, and everybody was refused. With `--follow` it was held at 9.8 MB.
-It is no limit in the rules' sense, since a server that many sites use can tell that it is no household's. `TestOneAddressCannotUseUpTheMonthOfACrowd` is expected to fail.
+It does not count as [a limit](../limits.md), since a server that many sites use can tell that it is no household's. `TestOneAddressCannotUseUpTheMonthOfACrowd` is expected to fail.
 
 **What no ration covers.**
 
