@@ -1368,7 +1368,7 @@ These follow [new commands](retiring.md). A second reader, a model that read the
 
 ## Fewer words from `sync`
 
-These follow [new wording](fewer-words.md), and have had no second reader. No exit code has changed.
+These follow [new wording](fewer-words.md). No exit code has changed.
 
 - The transcript `unreached` wants one error that names the servers' silence and the unheard device, where it wanted a warning and an error. `sync_claims` wants "too few mailboxes" without the two numbers when no server answers; `test/sync_unread_test.go` still holds the library's numbers.
 - `TestADeviceWithNoKnownPeerReadsAsManyMailboxes` wants "needs 2 of 3" of `Doctor`, where it wanted that of `Sync`. `Sync` must still fail, and name the mailbox.
@@ -1382,25 +1382,25 @@ A second model, which did not write the change, has read it. The test is sound f
 ## Two more backups that must open no deposit
 
 The transcripts `unapproved_offline` and `check_local_only_and_behind` need a recovered device that cannot open its peers' deposits, and failed once a backup had its writer's key.
-Their backups are now written by a copy with new keys, of which no device has heard. No assertion changed. It has had no second reader.
+Their backups are now written by a copy with new keys, of which no device has heard. No assertion changed.
 
 ## No turns for new tickets
 
 [Turns were taken out](what-a-mailbox-sheds.md#failures-at-the-peak), and `FuzzRefusals`, a vector and `TestWhatTheOwnerWaitsForTakesNoTurn` with them. `TestAnIdleDeviceWaitsItsTurnForANewTicket` allowed the promise plus ten minutes.
-`TestAnIdleDeviceSoonReplacesALostTicket` allows the promise alone. It has had no second reader.
+`TestAnIdleDeviceSoonReplacesALostTicket` allows the promise alone.
 
 ## Filling puts off auto-lock
 
-`TestLookupsDoNotPutOffAutoLock` stated the rule that [has changed](unlocking.md#filling-and-auto-lock). It now holds only for look-ups that fill nothing in, which is weaker by design. Two new tests want filling to put it off, and only for eight hours. It has had no second reader.
+`TestLookupsDoNotPutOffAutoLock` stated the rule that [has changed](unlocking.md#filling-and-auto-lock). It now holds only for look-ups that fill nothing in, which is weaker by design. Two new tests want filling to put it off, and only for eight hours.
 
 ## An heir that crashes before it signs
 
 `retire-by-turns` asked B for its members right after `crash B 2`. B had signed in its unlock, so that passed before the crash came. B now [reads first](bugs/a-restored-request-to-retire-is-answered.md), and the script stopped with "B is not running".
-It now asks at the end of the same minute, and crashes B once more after the signature. It has had no second reader.
+It now asks at the end of the same minute, and crashes B once more after the signature.
 
 ## A removed device's waiting edit is held
 
-Two transcripts took it that [nobody reads its slot](bugs/a-lost-devices-left-edit-is-never-read.md). Both still want the good value. They have had no second reader.
+Two transcripts took it that [nobody reads its slot](bugs/a-lost-devices-left-edit-is-never-read.md). Both still want the good value.
 
 - `remove_several` wanted exit 0 from `get`. It now wants 7 and the warning, and 0 after `held discard`.
 - `remove_misses_an_edit` took either a held edit or an announced one, and now wants it held. It wants exit 7 of `status --check` after the next sync, since until then the copy is local-only, which is exit 4.
@@ -1408,12 +1408,32 @@ Two transcripts took it that [nobody reads its slot](bugs/a-lost-devices-left-ed
 ## A planted bug that a second rule hid
 
 The planted bug that leaves out the visit to the mailboxes at home was no longer caught: a recovery from a file now goes there anyway, to read its writer's slots. Its scenario is unchanged.
-The bug is now held by a new one, `word-of-a-recovery-is-left-again`, which only a later visit passes: 20 seeds of 20 fail with the bug, and none without. This has had no second reader.
+The bug is now held by a new one, `word-of-a-recovery-is-left-again`, which only a later visit passes: 20 seeds of 20 fail with the bug, and none without.
 
 ## Two tests that failed once on a busy machine
-
-Neither change has had a second reader.
 
 - `TestTimeoutsEndConnections` gives a handshake 300 ms, and its own client took longer to open a WebSocket over TLS. It now starts again if it is cut off before its first byte. What it asserts is unchanged.
 - `TestTheStoreLimitHoldsAndExpiryFreesIt` had a head refused after 1.01 s, which is when the store is first measured. By a reading, that counts a commit which is under way twice, on the safe side, and one part is more than a store of 8 MiB keeps for heads. 600 more runs did not repeat it, so the cause is not proved.
   The test now waits for a refused head to be taken. That is **looser**: it allows a passing refusal. The limit on parts is held as before.
+
+## A second reading of the last ten
+
+A second reader, a model that wrote none of the ten sections above, compared each with its commit. Six had lost something, and have it again.
+
+| Change | Verdict | Now |
+|---|---|---|
+| Retiring | **Looser,** as its first reader said: `refused` took the product's word that a request stands | It excuses a device only between the script's own `retire` and `stay` |
+| Fewer words | `unreached` and the test of `Doctor` are as strict. `sync_claims` was **looser**: no test was left of the command's warning with the two numbers | It wants the numbers in the JSON, and in the warning once a device answers |
+| A month's ration | Narrower, as its first reader said. The bug is open, with its test | |
+| Two more backups | As strict. Only the writer of the backup differs | |
+| No turns | The idle device's test is stricter. But two deleted checks still held: that bytes after a refusal make it none, and that an edit or a wake replaces a lost ticket within a second | `TestRefusalsCountOnceAndEraseNothing`, and `TestWhatTheOwnerWaitsForReplacesALostTicketAtOnce`. The row for a `sync` ended a turn, so it has nothing left to show |
+| Auto-lock | That a filled login must not put it off was the old rule, and is rightly gone. But the test asked for the code of an unknown login, which is refused before any look-up. That was **looser**: with that look-up counted as the owner's use, it passed | It also asks for the code of a login that was given and has left the site, and fails with that bug. The test of filling no longer fails if the machine stalls for five seconds |
+| An heir | As strict in time, and stricter in crashes | |
+| A removed device's edit | Both want more than before. But the branch that went was the only test of a removal's warning that another device is ahead | The transcript `remove_while_behind` has that, with no race |
+| A planted bug | As strict. Planted again, it was caught by the new scenario | |
+| The handshake's timeout | As strict. Each try has a new server, so its count is of that try alone | |
+| The store's limit | **Looser** | It wants every head taken at once, as before |
+
+**The store's limit: the cause is now shown.** A measuring in the fsync of the seventh part found 7,348,627 bytes used and 1,049,467 under way, which is 9,486 over 8 MiB.
+So the old test was right, but a timer decided whether it met that case. It now holds up the service's measurings, and measures between commits itself.
+`TestAMeasuringDuringACommitErrsOnTheSafeSide` forces the case: a head is refused, and is taken after the next measuring. That needs commits under way of a tenth of the limit, so it is left as it is.

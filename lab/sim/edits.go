@@ -63,7 +63,7 @@ func (d *device) put(target, value string) error {
 		return made, err
 	})
 	// Random scripts only try their commands, so a device that refused every save would pass them.
-	if able && err != nil && !errors.Is(err, errCrashed) && d.w.model.Honest(d.Device) && !d.Core.Replica.Retiring() {
+	if able && err != nil && !errors.Is(err, errCrashed) && d.w.model.Honest(d.Device) && !d.askedToRetire {
 		env.Fail("refused", "%s is paired and unlocked, and cannot save: %v", d.Name, err)
 	}
 	return err

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
@@ -9,11 +10,15 @@ import (
 )
 
 func (d *device) retire(*line) error {
-	return d.command(func(c *core.Core) error { return c.Replica.AskToRetire() })
+	err := d.command(func(c *core.Core) error { return c.Replica.AskToRetire() })
+	d.askedToRetire = d.askedToRetire || err == nil || errors.Is(err, errCrashed)
+	return err
 }
 
 func (d *device) stay(*line) error {
-	return d.command(func(c *core.Core) error { return c.Replica.CancelRetiring() })
+	err := d.command(func(c *core.Core) error { return c.Replica.CancelRetiring() })
+	d.askedToRetire = d.askedToRetire && err != nil
+	return err
 }
 
 // wipe destroys a device that has the proof which lets it. The check goes by the disks: each of its edits, with the chunks that it

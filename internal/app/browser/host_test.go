@@ -159,10 +159,14 @@ func TestLookupsThatFillNothingDoNotPutOffAutoLock(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
 	r.put("shop", set{"url": "www.shop.example", "password": "p"})
+	r.put("bank", bankLogin)
 	x := r.approved()
+	given := x.logins(bank)[0].UUID
+	r.put("bank", set{"url": "elsewhere.example"})
 	r.unlock(time.Second)
 	r.until("the vault locks", func() bool {
 		x.lookUp("https://shop.example")
+		x.ask("get-totp", fields{"uuid": given}) // It is looked up again, and has left the site.
 		x.ask("get-totp", fields{"uuid": "unknown"})
 		x.ask("get-database-groups", fields{})
 		return x.lookUp("https://unknown.example").ErrorCode == 1
@@ -177,9 +181,18 @@ func TestFillingPutsOffAutoLock(t *testing.T) {
 	r := newRig(t)
 	r.put("bank", bankLogin)
 	x := r.approved()
+	used := time.Now()
 	r.unlock(autoLock)
 	for end := time.Now().Add(autoLock + time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-		x.logins(bank)
+		asked := time.Now()
+		reply := x.lookUp(bank)
+		if time.Since(used) >= autoLock { // The machine has stalled for so long that a lock would be right.
+			r.unlock(autoLock)
+			end = time.Now().Add(autoLock + time.Second)
+		} else {
+			x.want(reply, 0)
+		}
+		used = asked
 	}
 	x.notice("database-locked")
 }

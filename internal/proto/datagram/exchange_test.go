@@ -195,6 +195,11 @@ func TestRefusalsCountOnceAndEraseNothing(t *testing.T) {
 		t.Errorf("the highest floor gave %+v", p)
 	}
 	forged := append([]byte{byte(TypeRefused)}, early.Try[:]...)
+	for _, rest := range [][]byte{{0}, {0, 1}, {0, 1, 2}} {
+		if takeAll(x, append(bytes.Clone(forged), rest...)).Refused {
+			t.Errorf("a refusal counted with %x after it", rest)
+		}
+	}
 	if !takeAll(x, forged).Refused || takeAll(x, forged).Refused || takeAll(x, forged[:9]).Refused || e.ticket != before {
 		t.Error("a refusal did not count exactly once, or changed the ticket")
 	}

@@ -250,25 +250,25 @@ func TestTheStoreLimitHoldsAndExpiryFreesIt(t *testing.T) {
 	testrun.Long(t)
 	var ahead atomic.Int64
 	now := func() time.Time { return epoch.Add(time.Duration(ahead.Load())) }
-	s := open(t, newDisk(vfs.NewMem()), Config{MaxDisk: 8 << 20, Now: now})
+	disk := &watchedDisk{testDisk: newDisk(vfs.NewMem())}
+	s := open(t, disk, Config{MaxDisk: 8 << 20, Now: now})
+	// The test measures the store itself, between commits. TestAMeasuringDuringACommitErrsOnTheSafeSide has the other case.
+	resume := disk.holdUpMeasuring(t)
 	counter := uint64(0)
 	upload := func(device int) bool {
-		var reply wire.Message
-		// A measuring counts a commit that is under way twice. In so small a store that leaves no room for a head, until the next.
-		eventually(t, "the head is taken", func() bool {
-			counter++
-			reply = s.Serve(client{box: testBox}, deposit(testBox, device, counter, 10, newPart(1, wire.MaxData)))
-			refusal, refused := reply.(*wire.Refusal)
-			return !refused || refusal.Code != wire.RefusedFull
-		})
-		return len(accepted(t, reply).Missing) == 0
+		counter++
+		return len(accepted(t, s.Serve(client{box: testBox}, deposit(testBox, device, counter, 10, newPart(1, wire.MaxData)))).Missing) == 0
 	}
 	taken := 0
 	for device := range 12 {
 		if upload(device) {
 			taken++
 		}
+		if device%2 == 0 {
+			must(t, s.measure())
+		}
 	}
+	resume()
 	if taken < 6 || taken > 7 {
 		t.Fatalf("an 8 MiB store took %d MiB", taken)
 	}

@@ -3,6 +3,8 @@ package mailbox
 import (
 	"bytes"
 	"errors"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -11,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/testrun"
 )
 
 // smallDisk makes no file once those in /boxes add up to its size.
@@ -93,8 +96,21 @@ func (d *watchedDisk) GetDiskUsage(dir string) (vfs.DiskUsage, error) {
 	return d.testDisk.GetDiskUsage(dir)
 }
 
+// holdUpMeasuring stops the service's own measurings, so that no timer decides what a test sees.
+func (d *watchedDisk) holdUpMeasuring(t *testing.T) (resume func()) {
+	held, resumed := make(chan struct{}), make(chan struct{})
+	resume = sync.OnceFunc(func() { close(resumed) })
+	t.Cleanup(resume)
+	d.onMeasure.Store(new(func() { close(held); <-resumed }))
+	<-held
+	return resume
+}
+
 func (d *watchedDisk) Create(name string, c vfs.DiskWriteCategory) (vfs.File, error) {
 	f, err := d.testDisk.Create(name, c)
+	if !strings.HasSuffix(name, ".log") { // Only a commit waits for these.
+		return f, err
+	}
 	return watchedFile{f, d}, err
 }
 
@@ -118,6 +134,25 @@ func TestDepositsCountWhileTheStoreIsMeasured(t *testing.T) {
 	if got := (<-room).Head; got > limit-size {
 		t.Errorf("it had room for %d bytes", got)
 	}
+}
+
+// Such a measuring counts the commit twice. So a store that is within one commit of its limit refuses heads until the next.
+func TestAMeasuringDuringACommitErrsOnTheSafeSide(t *testing.T) {
+	testrun.Long(t)
+	const limit = wire.MaxData * 3 / 2
+	disk := &watchedDisk{testDisk: newDisk(vfs.NewMem())}
+	s := open(t, disk, Config{MaxDisk: limit})
+	disk.holdUpMeasuring(t)
+	var atEachSync func()
+	atEachSync = func() { _ = s.measure(); disk.onSync.Store(&atEachSync) }
+	disk.onSync.Store(&atEachSync)
+	if reply := accepted(t, s.Serve(client{box: testBox}, deposit(testBox, 1, 1, 10, newPart(1, wire.MaxData)))); len(reply.Missing) > 0 {
+		t.Fatal("the part was not taken")
+	}
+	disk.onSync.Store(nil)
+	refused(t, s.Serve(client{box: testBox}, deposit(testBox, 2, 1, 10)), wire.RefusedFull)
+	must(t, s.measure())
+	accepted(t, s.Serve(client{box: testBox}, deposit(testBox, 2, 1, 10)))
 }
 
 func TestDeletionsAreGarbageOnlyOnceTheyAreCommitted(t *testing.T) {

@@ -19,6 +19,24 @@ func TestAnIdleDeviceSoonReplacesALostTicket(t *testing.T) {
 	r.expectDials(1)
 }
 
+func TestWhatTheOwnerWaitsForReplacesALostTicketAtOnce(t *testing.T) {
+	for name, need := range map[string]func(*rig, *server){
+		"a wake": func(r *rig, _ *server) { r.stop(); r.start(0) },
+		"an edit": func(r *rig, s *server) {
+			s.asked = &wire.ReadBox{}
+			r.Send(s.path, &wire.CheckIn{Upload: []wire.Part{{Data: []byte("an edit")}}})
+		},
+	} {
+		r, s := awake(t)
+		r.boot(s)
+		s.SetKeys(map[datagram.Day]datagram.Key{0: {2}}, 0)
+		need(r, s)
+		r.step()
+		r.pass(time.Second)
+		r.expect(r.handshakes == 1, "%s made %d handshakes", name, r.handshakes)
+	}
+}
+
 func TestOnlyWhatTheOwnerWaitsForIsUrgent(t *testing.T) {
 	r := newRig(t, 1, 0)
 	s, last := r.servers[0], datagram.Type(0)
