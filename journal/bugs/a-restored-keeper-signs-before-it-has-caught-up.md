@@ -17,11 +17,14 @@ It signs nothing until most members have shown an edition, or for 20 rounds. Ser
 
 The real programs then had the record in 6 of 6 runs, but were stopped before they signed. With 12 s more, the keeper signed with the later anchors, the two devices were on different editions, and the record came in 6 of 6.
 
-**What remains.** The keeper still signs the backup's past if no server with the later edition is heard before the wait ends: all are out of reach for 20 rounds, or most members answer and none of those that do has it. It cannot tell that from a true history. `edition.json` is for that case.
+**A second fix.** The 20 rounds also ran out on a keeper that reached nobody, as when it is restored to a machine whose network is not yet set up. A round now counts only if some server showed an edition or passed its probe. A pool that has lost every server goes on once a new one has joined.
+
+**What remains.** The keeper still signs the backup's past if it reaches some servers, and hears none with the later edition before the wait ends. It cannot tell that from a true history. `edition.json` is for that case.
+To wait for every member would let one dead server stop all bans and admissions. To wait the 20 rounds after every start would only narrow the case, and would hold up a ban after each upgrade. Neither was built.
 The asking was not measured on a full list.
 
 **Not built.** A device that holds both editions could see that their anchors disagree, and go on counting the earlier one's mailboxes. That would not help one which never had it.
 
 **Tests.** `TestARestoredKeeperAsksItsMembersBeforeItSigns` fails without the wait, and `TestARestoredKeeperCatchesUpByItself` without the question at a registration. They hold the cause, and not the missed edit.
 
-It counts as open for that remainder, which has no test yet.
+`TestARestoredKeeperThatReachesNoServerSignsNothing` failed before the second fix. `TestARestoredKeeperDoesNotOutrankAnEditionThatNoMemberShows` holds the remainder, and is expected to fail.

@@ -13,6 +13,7 @@ import (
 	"net/netip"
 	"net/url"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -109,6 +110,7 @@ type keeper struct {
 	// signed is the last edition that was signed, which is served only once it is stored.
 	signed   *serverlist.List
 	waits    int   // rounds for which it may yet wait to catch up, and signs nothing
+	reaches  bool  // some server passed its probe in the last round
 	doubting bool  // the last round was not believed
 	unstored error // why the last attempt to store failed
 }
@@ -248,6 +250,7 @@ func (k *keeper) round(ctx context.Context) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	now, doubted := k.Now(), k.doubting
+	k.reaches = slices.ContainsFunc(found, func(r pool.Report) bool { return len(r.Passed) > 0 })
 	if k.doubting = !k.pool.Observe(reports, now); k.doubting && !doubted {
 		k.Logger.Warn("most servers do not answer, so the fault may be at this end; none is retired")
 	}

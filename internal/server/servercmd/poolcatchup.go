@@ -15,7 +15,7 @@ import (
 // A keeper cannot tell that its history is from a backup, and what it signed on one would outrank the editions that it has forgotten.
 // So after each start it asks its servers for those, and signs nothing meanwhile.
 
-// maxWaits is how many rounds it waits for members that do not answer. Servers that its history lacks are due to register twice in that time.
+// maxWaits is how many rounds it waits for members that do not answer, while some do. Servers that its history lacks are due to register twice in that time.
 const maxWaits = 2 * roundsPerRegistration
 
 // askMembers ends the wait once all members have been asked and most have shown an edition, or else counts one round of it.
@@ -50,6 +50,8 @@ func (k *keeper) askMembers(ctx context.Context) {
 		case again:
 		case 2*int(answered.Load()) > len(members):
 			k.waits = 0
+		case answered.Load() == 0 && !k.reaches: // The fault may be at this end, and then no server can have registered either.
+			k.Logger.Warn("no server can be reached, so the keeper signs nothing")
 		default:
 			k.waits--
 			k.Logger.Warn("most servers have not shown their edition, so the keeper waits before it signs", "rounds_left", k.waits)

@@ -2,6 +2,7 @@ package servercmd
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -12,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server"
@@ -138,6 +140,65 @@ func TestARestoredKeeperAsksItsMembersBeforeItSigns(t *testing.T) {
 	if len(next.Mailboxes) != 2 || next.MayFollow(latest) != nil {
 		t.Errorf("after %s comes %s", latest.Marshal(), next.Marshal())
 	}
+}
+
+// restoredKeeper returns a keeper that has just started on a backup whose one mailbox is at an address, and the edition that
+// it has forgotten, which has a second. Nothing of it runs by itself. A week has passed, so its list would change.
+func restoredKeeper(t *testing.T, key wire.Key, addr string) (_ *keeper, backedUp, latest *serverlist.List) {
+	dir, now := t.TempDir(), time.Now().Add(-8*24*time.Hour)
+	start := func() (*keeper, func()) {
+		k := &keeper{PoolOptions: PoolOptions{
+			Dir: dir, URL: "http://pool.example/", AllowPrivate: true, ProbeEvery: time.Minute, Logger: slog.New(slog.DiscardHandler), Now: func() time.Time { return now },
+		}, prober: newProber(true), metrics: newKeeperMetrics(newRegistry())}
+		return k, must(k.open(&net.TCPAddr{}))
+	}
+	k, stop := start()
+	admit := func(key wire.Key, addr string) *serverlist.List {
+		now = now.Add(time.Second)
+		r := pool.Registration{Pool: k.charter.Charter.Publisher, Time: now, Key: key, Addrs: []string{addr}, Roles: []wire.Role{wire.Mailbox}, Size: 1}
+		must(0, k.pool.Admit(r, &pool.Report{Addrs: r.Addrs, Passed: r.Addrs}, now))
+		must(0, k.publish())
+		return k.signed
+	}
+	backedUp = admit(key, addr)
+	backup := must(os.ReadFile(k.file(historyFile)))
+	latest = admit(publicHalf(newKey()), "late.example:443")
+	stop()
+	must(0, os.WriteFile(k.file(historyFile), backup, 0o600))
+	now = time.Now()
+	k, stop = start()
+	t.Cleanup(stop)
+	k.waits = maxWaits
+	return k, backedUp, latest
+}
+
+// waitOut runs rounds until the wait is over, or many more than that should take.
+func (k *keeper) waitOut(t *testing.T) {
+	for i := 0; i < 4*maxWaits && k.waits > 0; i++ {
+		k.askMembers(t.Context())
+		k.round(t.Context())
+		must(0, k.publish())
+	}
+}
+
+func TestARestoredKeeperThatReachesNoServerSignsNothing(t *testing.T) {
+	t.Parallel()
+	other := launch(t, Options{Role: wire.Mailbox}) // It has another key, so the member is not reached.
+	k, backedUp, _ := restoredKeeper(t, publicHalf(newKey()), other.entry.Addr)
+	if k.waitOut(t); k.signed.Serial != backedUp.Serial {
+		t.Errorf("it has signed %s", k.signed.Marshal())
+	}
+}
+
+func TestARestoredKeeperDoesNotOutrankAnEditionThatNoMemberShows(t *testing.T) {
+	t.Parallel()
+	o := Options{Role: wire.Mailbox, Key: newKey()}
+	k, _, latest := restoredKeeper(t, publicHalf(o.Key), launch(t, o).entry.Addr)
+	var wrong error
+	if k.waitOut(t); k.signed.Serial > latest.Serial && len(k.signed.Mailboxes) < len(latest.Mailboxes) {
+		wrong = errors.New("it has signed the backup's servers over the later edition")
+	}
+	knownbug.Shows(t, "a-restored-keeper-signs-before-it-has-caught-up", wrong)
 }
 
 // keepElsewhere starts a keeper again, whose charter has its earlier port.
