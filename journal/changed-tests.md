@@ -1437,3 +1437,8 @@ A second reader, a model that wrote none of the ten sections above, compared eac
 **The store's limit: the cause is now shown.** A measuring in the fsync of the seventh part found 7,348,627 bytes used and 1,049,467 under way, which is 9,486 over 8 MiB.
 So the old test was right, but a timer decided whether it met that case. It now holds up the service's measurings, and measures between commits itself.
 `TestAMeasuringDuringACommitErrsOnTheSafeSide` forces the case: a head is refused, and is taken after the next measuring. That needs commits under way of a tenth of the limit, so it is left as it is.
+
+## A wish that contradicted a passing test
+
+`TestAnUpdateOfTheNameAloneLeavesANewerPassword` was expected to fail, and is deleted. Nothing was fixed. It made the same calls as `TestAnUpdateSavesItsPasswordAlsoIfThePageWasGivenIt`, and wanted the opposite.
+A page sends a new name with the password that it was given, and the record has a newer one by then. The owner may mean that pair, so the conflict that keeps both passwords is right, and the second test holds it.

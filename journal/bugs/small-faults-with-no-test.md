@@ -12,12 +12,11 @@ State: open
 
 ## Seen while fixing others
 
-A test that is named here is expected to fail. The other faults have none, and most were only read. No fix was tried.
+A test that is named here is expected to fail. The other faults have none, and most were only read.
 
 - A damaged folder is refused if it has a bad sector, on Windows or without hard links.
 - After real loss, a removal or a move before the refill can reuse a revision's number, [since those must not wait](a-purge-before-the-refill-reused-a-number.md). `rsync` without `--checksum` can skip a save of the same second.
-- The browser's update of a name alone writes the page's old password beside a newer one, as a conflict. Test: `TestAnUpdateOfTheNameAloneLeavesANewerPassword`. Leaving that password out failed `TestAnUpdateSavesItsPasswordAlsoIfThePageWasGivenIt`: the owner may mean the pair, and the conflict keeps both.
 - A split export's parts do not name their export.
-- `list sign` cannot see a wrong key on an edited list. Test: `TestSigningAnEditedListWarnsOfAnotherKey`.
+- `list sign` cannot see a wrong key on an edited list. Test: `TestSigningAnEditedListWarnsOfAnotherKey`. An edit drops the publisher with the signature, and to keep it would change the list's format. The command prints the key that has signed.
 - `run` still loses about one in 1,000 signals that are sent in its first 15 ms. A model tester measured that.
-- A second `--clip` of one password is cleared by the first one's timer. Test: `TestASecondCopyOutlastsTheFirstOnesTimer`.
+- A second `--clip` of one password is cleared by the first one's timer. Test: `TestASecondCopyOutlastsTheFirstOnesTimer`. A file that names the latest timer was considered, and not built: if two copies cross, or the later timer is killed, the password would stay on the clipboard for good. To clear early is the safe side.
