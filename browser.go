@@ -10,8 +10,8 @@ import (
 	"keystead.example/keystead/internal/device/wording"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/vault/members/membership"
-	"keystead.example/keystead/internal/vault/recovery/backup"
+	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/recovery"
 )
 
 // Browser says where a device that lives in a browser gets its code, and whether the browser keeps its storage.
@@ -76,9 +76,9 @@ func (v *Vault) beginBrowsersBackup() (noteMade func()) {
 	if v.driver.Options().Browser == nil {
 		return func() {}
 	}
-	var made backup.Made
+	var made recovery.BackupMade
 	_ = v.driver.View(func(c *core.Core) error { // The backup meets any failure itself.
-		made = backup.Made{By: c.Replica.ID(), Head: c.Status().Head, Time: v.driver.Options().Now().UnixMilli()}
+		made = recovery.BackupMade{By: c.Replica.ID(), Head: c.Status().Head, Time: v.driver.Options().Now().UnixMilli()}
 		return nil
 	})
 	return func() {

@@ -14,9 +14,9 @@ import (
 	"keystead.example/keystead/internal/names"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/vault/compaction/past"
-	"keystead.example/keystead/internal/vault/members/membership"
-	"keystead.example/keystead/internal/vault/members/removal"
+	"keystead.example/keystead/internal/vault/erase"
+	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/removal"
 )
 
 // DeviceName names a device.
@@ -267,7 +267,7 @@ func (v *Vault) OverruleDevice(nameOrID, paperKey string, keep ...string) (back 
 		back = lists.Map(members, func(m *membership.Member) string { return m.Name })
 		return err
 	})
-	if errors.Is(err, past.ErrPaperKey) {
+	if errors.Is(err, erase.ErrPaperKey) {
 		err = errs.Also(err, ErrPassphrase)
 	}
 	return back, err

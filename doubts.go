@@ -9,7 +9,7 @@ import (
 	"keystead.example/keystead/internal/lists"
 	"keystead.example/keystead/internal/names"
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/vault/reports/status"
+	"keystead.example/keystead/internal/vault/status"
 )
 
 // Doubt is something that this device knows that it lacks, so that what it shows may be out of date.

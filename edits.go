@@ -18,13 +18,10 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/vault/compaction/final"
-	"keystead.example/keystead/internal/vault/compaction/past"
+	"keystead.example/keystead/internal/vault/erase"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/edit"
-	"keystead.example/keystead/internal/vault/records/exposure"
-	"keystead.example/keystead/internal/vault/records/undo"
-	"keystead.example/keystead/internal/vault/records/unpurge"
+	"keystead.example/keystead/internal/vault/records/transfer"
 )
 
 // Edit identifies a saved change, to ask later whether it is synced. It is the
@@ -184,7 +181,7 @@ func (v *Vault) purge(build func(*records.State, int64) (records.Draft, error)) 
 		if err != nil {
 			return draft, err
 		}
-		return exposure.Outlast(s, now, rand.Reader, v.driver.Replica().Timeline.Readers(), draft)
+		return transfer.Outlast(s, now, rand.Reader, v.driver.Replica().Timeline.Readers(), draft)
 	})
 }
 
@@ -272,7 +269,7 @@ func (v *Vault) Discard(ids ...string) (Edit, error) {
 func (v *Vault) Undo(edits ...Edit) (Edit, error) {
 	ids := lists.Map(edits, func(e Edit) string { return string(e) })
 	return v.draft(func(s *records.State, now int64) (records.Draft, error) {
-		return undo.Undo(s, now, rand.Reader, ids...)
+		return edit.Undo(s, now, rand.Reader, ids...)
 	})
 }
 
@@ -394,15 +391,15 @@ func (v *Vault) Unpurge(u Unpurging) (done Unpurged, err error) {
 		}
 		return draft, nil
 	})
-	if errors.Is(err, past.ErrPaperKey) {
+	if errors.Is(err, erase.ErrPaperKey) {
 		err = errs.Also(err, ErrPassphrase)
 	}
 	return done, err
 }
 
-func (u Unpurging) inner(paper *crypt.Device, v *Vault, inDoubt *[]LogEntry) unpurge.Unpurging {
+func (u Unpurging) inner(paper *crypt.Device, v *Vault, inDoubt *[]LogEntry) transfer.Unpurging {
 	secret := paper.Author.Seed.Derive("unpurge marks")
-	inner := unpurge.Unpurging{Secret: secret[:], Holds: v.driver.Replica().Stock.HoldsChunk}
+	inner := transfer.Unpurging{Secret: secret[:], Holds: v.driver.Replica().Wanted.HoldsChunk}
 	if len(u.Paths) > 0 {
 		picked := map[string]bool{}
 		for _, path := range u.Paths {
@@ -436,7 +433,7 @@ func (v *Vault) ForgetPurged() error { return v.driver.ForgetPurged(nil) }
 
 // EditCount returns how many edits this device has ever had, for ForgetPurgedAt.
 func (v *Vault) EditCount() (count int, err error) {
-	err = v.driver.View(func(c *core.Core) error { count = c.Replica.Final.EditCount(); return nil })
+	err = v.driver.View(func(c *core.Core) error { count = c.Replica.Horizon.EditCount(); return nil })
 	return count, err
 }
 
@@ -447,7 +444,7 @@ func (v *Vault) ForgetPurgedAt(editCount int) error { return v.driver.ForgetPurg
 // StoresPurged reports whether the store still has history that ForgetPurged has made final. It is erased, with no
 // copy, once Status.Erasing waits for nothing.
 func (v *Vault) StoresPurged() (stores bool, err error) {
-	err = v.driver.View(func(c *core.Core) error { stores = c.Replica.Final.StoresFinalHistory(); return c.Replica.Err() })
+	err = v.driver.View(func(c *core.Core) error { stores = c.Replica.Horizon.StoresFinalHistory(); return c.Replica.Err() })
 	return stores, err
 }
 
@@ -463,7 +460,7 @@ const (
 func (v *Vault) Purges() (entries []LogEntry, err error) {
 	err = v.driver.View(func(c *core.Core) error {
 		notes, err := c.Replica.Eraser.Purges()
-		entries = lists.Map(notes, func(n final.PurgeNote) LogEntry {
+		entries = lists.Map(notes, func(n erase.PurgeNote) LogEntry {
 			e := v.logEntry(records.Origin{Author: n.Author, Seq: math.MaxUint64, Rev: n.Rev, Time: n.Time}, ActionPurge) // A note has no number.
 			if n.Unsure {
 				e.Action = ActionPossiblePurge

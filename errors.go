@@ -9,10 +9,10 @@ import (
 	"keystead.example/keystead/internal/device/errs"
 	"keystead.example/keystead/internal/host/storage"
 	"keystead.example/keystead/internal/host/wholefile"
+	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
-	"keystead.example/keystead/internal/vault/members/keys"
-	"keystead.example/keystead/internal/vault/members/removal"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/removal"
 	"keystead.example/keystead/internal/vault/replica"
 )
 

@@ -11,7 +11,7 @@ import (
 	"keystead.example/keystead/internal/lists"
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/vault/recovery/backup"
+	"keystead.example/keystead/internal/vault/recovery"
 )
 
 // BackupVerdict says whether a new backup may take the place of a file.
@@ -27,7 +27,7 @@ const (
 	BackupUnknown BackupVerdict = "unknown"
 )
 
-var verdicts = map[backup.Coverage]BackupVerdict{backup.Covered: BackupCovered, backup.Fuller: BackupFuller, backup.Unproved: BackupUnknown}
+var verdicts = map[recovery.Coverage]BackupVerdict{recovery.Covered: BackupCovered, recovery.Fuller: BackupFuller, recovery.Unproved: BackupUnknown}
 
 // CompareBackup reads a file that a new backup is about to replace. It needs no paper key, and works while locked.
 // A device that was put back may know of no Doubt, so call it first.
@@ -70,7 +70,7 @@ func (v *Vault) NoteFile(f WrittenFile) error {
 		return errs.Also(errors.New("a file's path is empty or too long"), ErrInvalid)
 	}
 	return v.driver.Do(func(c *core.Core) error {
-		noted := backup.File{Path: f.Path, Size: f.Size, Modified: f.Modified.UnixNano(), Backup: f.Backup}
+		noted := recovery.BackupFile{Path: f.Path, Size: f.Size, Modified: f.Modified.UnixNano(), Backup: f.Backup}
 		if !f.Backup {
 			noted.Label = c.Replica.Label()
 		}
@@ -84,8 +84,8 @@ func (v *Vault) NoteFile(f WrittenFile) error {
 func (v *Vault) WrittenFiles() (files []WrittenFile, err error) {
 	err = v.driver.View(func(c *core.Core) error {
 		own := c.Replica.Label()
-		files = lists.Map(c.Replica.Auditor.Files(), func(f backup.File) WrittenFile {
-			covered := !f.Backup && c.Replica.Auditor.Compare(own, f.Label) == backup.Covered
+		files = lists.Map(c.Replica.Auditor.Files(), func(f recovery.BackupFile) WrittenFile {
+			covered := !f.Backup && c.Replica.Auditor.Compare(own, f.Label) == recovery.Covered
 			return WrittenFile{Path: f.Path, Size: f.Size, Modified: time.Unix(0, f.Modified).UTC(), Backup: f.Backup, Covered: covered}
 		})
 		kept := c.Replica.Auditor.Rotation()

@@ -9,8 +9,8 @@ import (
 	"keystead.example/keystead/internal/device/errs"
 	"keystead.example/keystead/internal/lists"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/reports/status"
 	"keystead.example/keystead/internal/vault/site"
+	"keystead.example/keystead/internal/vault/status"
 )
 
 // Side is a record's fields with one side of each conflict, so that a name stays with its own password.

@@ -7,8 +7,8 @@ import (
 	"keystead.example/keystead/internal/device/driver"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/transfer"
-	"keystead.example/keystead/internal/vault/reports/status"
 	"keystead.example/keystead/internal/vault/site"
+	"keystead.example/keystead/internal/vault/status"
 )
 
 // ExportLogins is ExportPartial for a copy from which another program fills in logins. It has the records outside the trash and

@@ -19,10 +19,10 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/sync/pairing"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/records/moving"
-	"keystead.example/keystead/internal/vault/reports/findings"
-	"keystead.example/keystead/internal/vault/reports/status"
+	"keystead.example/keystead/internal/vault/records/transfer"
+	"keystead.example/keystead/internal/vault/status"
 )
 
 // A vault's first revision names its paper key, so a new paper key takes a new vault. journal/new-paper-key.md has the reasons.
@@ -60,7 +60,7 @@ func (v *Vault) moveIn(s *records.State) *Move {
 func (v *Vault) Moved() (move *Move, err error) {
 	known := false
 	_ = v.driver.View(func(c *core.Core) error {
-		if s := c.Replica.Aside.Glanced(); s != nil { // Each command asks, and one that has read one record need not merge the rest.
+		if s := c.Replica.Background.Glanced(); s != nil { // Each command asks, and one that has read one record need not merge the rest.
 			move, known = v.moveIn(s), true
 		}
 		return nil
@@ -73,7 +73,7 @@ func (v *Vault) Moved() (move *Move, err error) {
 
 // Stay takes that edit back, on every device of this vault. If a thief wrote it, remove his device first.
 func (v *Vault) Stay() (Edit, error) {
-	return v.save(func(s *records.State, now int64) (records.Draft, error) { return moving.Stay(s, now, rand.Reader) })
+	return v.save(func(s *records.State, now int64) (records.Draft, error) { return transfer.Stay(s, now, rand.Reader) })
 }
 
 // MovePlan is what the owner should know before ReplacePaperKey. Sync first, so that it is fresh.
@@ -96,7 +96,7 @@ func (v *Vault) PlanMove() (MovePlan, error) {
 	plan := MovePlan{Others: slices.DeleteFunc(status.Devices, func(d Device) bool {
 		return d.Self || d.Renewed || d.State == Removed && status.Standing == Paired // or else a thief may have removed them all
 	})}
-	err = v.asFormer(func(c *core.Core, from moving.Former) error {
+	err = v.asFormer(func(c *core.Core, from transfer.FormerVault) error {
 		plan.Warnings = append(leftBehind(c), unmovable(from)...)
 		if err := awaitOthers(c, from); err != nil {
 			plan.Waits = err.Error()
@@ -110,13 +110,13 @@ func (v *Vault) PlanMove() (MovePlan, error) {
 }
 
 // awaitOthers refuses a move from which a follower would bring back, as held, what has been settled here.
-func awaitOthers(c *core.Core, from moving.Former) error {
+func awaitOthers(c *core.Core, from transfer.FormerVault) error {
 	c.Replica.Inform(from.State)
 	return from.AwaitAll()
 }
 
 // unmovable names the attachments that this device could not give to another. It needs the lock.
-func unmovable(from moving.Former) (warnings []string) {
+func unmovable(from transfer.FormerVault) (warnings []string) {
 	for _, file := range from.Unmovable() {
 		warnings = append(warnings, fmt.Sprintf("%q: a version of the attachment %q has not reached this device", file.Path, strings.TrimPrefix(file.Field, FieldFile)))
 	}
@@ -124,14 +124,14 @@ func unmovable(from moving.Former) (warnings []string) {
 }
 
 // asFormer runs f under the lock, on the vault as one that is being left.
-func (v *Vault) asFormer(f func(*core.Core, moving.Former) error) error {
+func (v *Vault) asFormer(f func(*core.Core, transfer.FormerVault) error) error {
 	return v.driver.View(func(c *core.Core) error {
 		s, err := c.Replica.ShownForMove()
 		if err != nil {
 			return err
 		}
-		return f(c, moving.Former{
-			State: s, Vault: c.Replica.Vault(), Self: c.Replica.ID(), Name: v.deviceName, Holds: c.Replica.Stock.HoldsChunk,
+		return f(c, transfer.FormerVault{
+			State: s, Vault: c.Replica.Vault(), Self: c.Replica.ID(), Name: v.deviceName, Holds: c.Replica.Wanted.HoldsChunk,
 			Removed: v.withoutRetired(c.Replica.Timeline.Readers()), Past: c.Replica.Past.Changes, Erased: c.Replica.Past.Floors(),
 		})
 	})
@@ -175,7 +175,7 @@ func (v *Vault) ReplacePaperKeyAnyway(ctx context.Context, passphrase []byte, sh
 	if err := v.carryConvictions(next); err != nil {
 		return err
 	}
-	if err := v.carry(ctx, next, moving.MoveIn); err != nil {
+	if err := v.carry(ctx, next, transfer.MoveIn); err != nil {
 		return err
 	}
 	if err := v.carry(ctx, next, bringing(new(int))); err != nil {
@@ -188,7 +188,9 @@ func (v *Vault) ReplacePaperKeyAnyway(ctx context.Context, passphrase []byte, sh
 	if err := show(paperKey); err != nil {
 		return err
 	}
-	switch _, err := v.save(func(s *records.State, now int64) (records.Draft, error) { return moving.Leave(s, now, rand.Reader, id) }); {
+	switch _, err := v.save(func(s *records.State, now int64) (records.Draft, error) {
+		return transfer.Leave(s, now, rand.Reader, id)
+	}); {
 	case err == nil:
 		farewell, cancel := context.WithTimeout(ctx, farewellWait)
 		_ = v.Sync(farewell) // A device that does not hear of the move can still follow.
@@ -273,16 +275,16 @@ func (v *Vault) abandonMove(next *Vault) {
 }
 
 // mover drafts, for the next vault, something of the former one.
-type mover func(next *records.State, now int64, random io.Reader, from moving.Former) (records.Draft, error)
+type mover func(next *records.State, now int64, random io.Reader, from transfer.FormerVault) (records.Draft, error)
 
 func (v *Vault) carry(ctx context.Context, next *Vault, move mover) error {
-	return v.asFormer(func(c *core.Core, from moving.Former) error { return next.receiveMoved(ctx, c, from, move) })
+	return v.asFormer(func(c *core.Core, from transfer.FormerVault) error { return next.receiveMoved(ctx, c, from, move) })
 }
 
 // receiveMoved saves what move drafts, with its attachments. The former vault's lock must be held.
-func (v *Vault) receiveMoved(ctx context.Context, former *core.Core, from moving.Former, move mover) error {
+func (v *Vault) receiveMoved(ctx context.Context, former *core.Core, from transfer.FormerVault, move mover) error {
 	draft, err := driver.Query(v.driver, func(s *records.State) (records.Draft, error) {
-		s.SetStore(v.driver.Replica().Stock.HoldsChunk)
+		s.SetStore(v.driver.Replica().Wanted.HoldsChunk)
 		return move(s, v.options.Now().UnixMilli(), rand.Reader, from)
 	})
 	if err != nil {
@@ -310,11 +312,11 @@ func (v *Vault) receiveMoved(ctx context.Context, former *core.Core, from moving
 
 // bringing is the mover of all that the next vault has not taken yet. It adds their number to count.
 func bringing(count *int) mover {
-	return func(next *records.State, now int64, random io.Reader, from moving.Former) (records.Draft, error) {
-		if !moving.CameFrom(next, from.Vault) {
+	return func(next *records.State, now int64, random io.Reader, from transfer.FormerVault) (records.Draft, error) {
+		if !transfer.CameFrom(next, from.Vault) {
 			return records.Draft{}, pair.ErrUnrelated
 		}
-		draft, values, err := moving.Bring(next, now, random, from)
+		draft, values, err := transfer.Bring(next, now, random, from)
 		*count += values
 		return draft, err
 	}
@@ -331,7 +333,7 @@ func (v *Vault) giveWay(ctx context.Context, next *Vault) error {
 		default:
 		}
 	}()
-	return v.asFormer(func(c *core.Core, from moving.Former) error {
+	return v.asFormer(func(c *core.Core, from transfer.FormerVault) error {
 		if err := next.receiveMoved(ctx, c, from, bringing(new(int))); err != nil {
 			return err
 		}
@@ -375,7 +377,7 @@ func (v *Vault) followTo(ctx context.Context, s Setup, code *pairing.Code, progr
 		return last, err
 	}
 	// The folder is about to give all that it has to whoever showed the code. Only a device that can read it anyway may invite that.
-	err = v.asFormer(func(c *core.Core, from moving.Former) error {
+	err = v.asFormer(func(c *core.Core, from transfer.FormerVault) error {
 		leaves = from.Vault
 		id, by, moved := from.MovedTo()
 		if author := c.Replica.Roster().Get(by.Author); s.Follow || moved && id.Hint() == code.Vault && author != nil && author.Paired() {

@@ -16,7 +16,7 @@ import (
 	"keystead.example/keystead/internal/lists"
 	"keystead.example/keystead/internal/names"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/records/exposure"
+	"keystead.example/keystead/internal/vault/records/transfer"
 )
 
 // Record is one item of the vault.
@@ -323,8 +323,8 @@ func (v *Vault) FieldValues(field string) ([]FieldValue, error) {
 
 // knownTo names, for each of some values, the removed devices that could read it, and those that perhaps could.
 func (v *Vault) knownTo(values []records.FieldValue) (sure, unsure map[string][]string, err error) {
-	readers, err := driver.Query(v.driver, func(s *records.State) ([]exposure.Reader, error) {
-		return v.withoutRetired(append(exposure.Noted(s), v.driver.Replica().Timeline.Readers()...)), nil
+	readers, err := driver.Query(v.driver, func(s *records.State) ([]transfer.Reader, error) {
+		return v.withoutRetired(append(transfer.Noted(s), v.driver.Replica().Timeline.Readers()...)), nil
 	})
 	if len(readers) == 0 {
 		return nil, nil, err
@@ -333,7 +333,9 @@ func (v *Vault) knownTo(values []records.FieldValue) (sure, unsure map[string][]
 	for _, f := range values {
 		texts[f.Value] = true
 	}
-	known, err := driver.Surveyed(v.driver, func(s *records.State) *records.Survey[exposure.Known] { return exposure.Survey(s, readers, texts) })
+	known, err := driver.Surveyed(v.driver, func(s *records.State) *records.Survey[transfer.Known] {
+		return transfer.SurveyExposure(s, readers, texts)
+	})
 	for _, k := range known {
 		devices := sure
 		if k.Unsure {

@@ -10,8 +10,8 @@ import (
 	"keystead.example/keystead/internal/device/naming"
 	"keystead.example/keystead/internal/device/rounds"
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/vault/members/membership"
-	"keystead.example/keystead/internal/vault/records/exposure"
+	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/records/transfer"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
@@ -89,7 +89,7 @@ func (v *Vault) retirementOf(m *membership.Member) Retirement {
 }
 
 // withoutRetired leaves the removed devices that may be in other hands. It must be called under the lock.
-func (v *Vault) withoutRetired(readers []exposure.Reader) []exposure.Reader {
+func (v *Vault) withoutRetired(readers []transfer.Reader) []transfer.Reader {
 	r := v.driver.Replica()
-	return slices.DeleteFunc(readers, func(reader exposure.Reader) bool { return r.Eraser.IsRetired(r.Roster().Get(reader.ID)) })
+	return slices.DeleteFunc(readers, func(reader transfer.Reader) bool { return r.Eraser.IsRetired(r.Roster().Get(reader.ID)) })
 }

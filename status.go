@@ -14,9 +14,9 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/words"
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/vault/members/membership"
-	"keystead.example/keystead/internal/vault/reports/findings"
-	"keystead.example/keystead/internal/vault/reports/status"
+	"keystead.example/keystead/internal/vault/findings"
+	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/status"
 )
 
 // Status is what a device knows about itself and its peers.
@@ -239,7 +239,7 @@ func (v *Vault) Status() (s Status, err error) {
 		v.describeBrowsers(c, &s)
 		v.describeBackups(c, &s)
 		s.OldStore = v.driver.OldStore()
-		s.NoRoom = c.Replica.Stock.WaitsForRoom()
+		s.NoRoom = c.Replica.Wanted.WaitsForRoom()
 		s.Unconfirmed, s.Erasing = describeErasing(c)
 		s.AwaitsUnlock = s.Locked && !s.Joining && (c.Replica.Carried.HandingOver() || c.Replica.Basis.HoldsLastCopies())
 		for _, f := range c.Replica.Findings.Newest() {

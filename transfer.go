@@ -18,7 +18,7 @@ import (
 	"keystead.example/keystead/internal/lists"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/transfer"
-	"keystead.example/keystead/internal/vault/reports/status"
+	"keystead.example/keystead/internal/vault/status"
 )
 
 // Entry is a whole record with its files and past, for moving in and out.

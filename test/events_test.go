@@ -7,7 +7,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/vault/reports/findings"
+	"keystead.example/keystead/internal/vault/findings"
 )
 
 func TestUnreadEventsMergeByKindAndByFinding(t *testing.T) {

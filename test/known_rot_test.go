@@ -12,8 +12,8 @@ import (
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/host/store"
 	"keystead.example/keystead/internal/knownbug"
-	"keystead.example/keystead/internal/vault/content/chunks"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/local"
 )
 
 func TestABackupGoesOnBesideARottedSnapshot(t *testing.T) {
@@ -76,7 +76,7 @@ func testAFolderIsRecoveredWithoutItsSeal(t *testing.T) {
 	var pack []byte
 	r.ok(stored.Scan(kv.Chunks, func(key, value []byte) error {
 		if len(key) > sha256.Size && len(value) > len(pack) {
-			pack = chunks.InEntry(key, value)
+			pack = local.ChunkInEntry(key, value)
 		}
 		return nil
 	}))

@@ -8,7 +8,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/host/store"
-	"keystead.example/keystead/internal/vault/compaction/attic"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/kv"
 )
 
@@ -30,7 +30,7 @@ func testALostNoteCostsTheAtticNoAttachment(t *testing.T) {
 	d, file := w.withPurgedScan()
 	stored, err := store.TakeSnapshot(t.Context(), d.options.Dir)
 	w.ok(err)
-	note, err := stored.Get(kv.Meta, attic.Key)
+	note, err := stored.Get(kv.Meta, checkpoint.AtticKey)
 	w.ok(err)
 	bad := w.filesOf(d)
 	bad["vault.db"] = bytes.ReplaceAll(bad["vault.db"], note, make([]byte, len(note)))

@@ -8,7 +8,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/records/moving"
+	"keystead.example/keystead/internal/vault/records/transfer"
 )
 
 // bare is a store with only the product's merge and snapshots. It signs and seals nothing, which makes a seed cheap.
@@ -183,8 +183,8 @@ func (b *bare) recovered(kept ...store) store {
 	return d
 }
 
-func (b *bare) former() moving.Former {
-	return moving.Former{State: b.merged, Vault: b.vault, Self: b.id, Name: format.DeviceID.String, Holds: b.holds, Past: b.past}
+func (b *bare) former() transfer.FormerVault {
+	return transfer.FormerVault{State: b.merged, Vault: b.vault, Self: b.id, Name: format.DeviceID.String, Holds: b.holds, Past: b.past}
 }
 
 func (b *bare) past(yield func(*records.Change) bool) {

@@ -11,7 +11,6 @@ import (
 	"keystead.example/keystead/internal/vault/records/codec"
 	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/records/transfer"
-	"keystead.example/keystead/internal/vault/records/undo"
 )
 
 // A turn is one command on one record. Like an owner, it picks its arguments from what the device shows.
@@ -360,7 +359,7 @@ func (t *turn) undo() {
 		return // What stays of a creation that others have built on is not modelled.
 	}
 	t.note("of %s", of.command)
-	draft, err := undo.Undo(t.s, t.time, rand.Reader, t.edits[of].String())
+	draft, err := edit.Undo(t.s, t.time, rand.Reader, t.edits[of].String())
 	plain := !slices.ContainsFunc(t.v.all, func(w *write) bool { return w.value == deleted || w.key == keyPurge || w.by.held })
 	switch {
 	case creation:

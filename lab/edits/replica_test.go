@@ -8,7 +8,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/records/moving"
+	"keystead.example/keystead/internal/vault/records/transfer"
 	"keystead.example/keystead/internal/vault/replica/replicatest"
 )
 
@@ -31,7 +31,7 @@ func (r replica) newVault() store { return newReplica(r.World.TB) }
 func (r replica) state() *records.State {
 	s, err := r.Shown()
 	ok(err)
-	s.SetStore(r.Stock.HoldsChunk)
+	s.SetStore(r.Wanted.HoldsChunk)
 	r.Inform(s)
 	return s
 }
@@ -48,7 +48,7 @@ func (r replica) save(draft records.Draft) format.Hash {
 
 func (r replica) chunk(id format.Hash) ([]byte, error) { return r.Readback.Chunk(id) }
 
-func (r replica) putChunk(data []byte) { r.Stock.PutChunk(data) }
+func (r replica) putChunk(data []byte) { r.Wanted.PutChunk(data) }
 
 func (r replica) invite() store {
 	d, _ := r.Invite(rand.Text())
@@ -63,7 +63,7 @@ func (r replica) exchange(with store) {
 		a.Tell(b)
 		b.Tell(a)
 		if slices.Equal(a.Graph().Frontier(), b.Graph().Frontier()) && !a.Joining() && !b.Joining() &&
-			len(a.Stock.MissingChunks())+len(b.Stock.MissingChunks()) == 0 {
+			len(a.Wanted.MissingChunks())+len(b.Wanted.MissingChunks()) == 0 {
 			return
 		}
 	}
@@ -75,7 +75,7 @@ func (r replica) checkpoint() {
 	for _, act := range r.Roster().Of(format.Remove) {
 		_ = r.Eraser.ConfirmRemoval(act.Hash) // It refuses those that are confirmed already.
 	}
-	r.Aside.WriteCheckpoint()
+	r.Background.WriteCheckpoint()
 	r.Step()
 }
 
@@ -103,9 +103,9 @@ func (r replica) recovered(kept ...store) store {
 	return replica{d}
 }
 
-func (r replica) former() moving.Former {
-	return moving.Former{
+func (r replica) former() transfer.FormerVault {
+	return transfer.FormerVault{
 		State: r.state(), Vault: r.Vault(), Self: r.ID(), Name: format.DeviceID.String,
-		Holds: r.Stock.HoldsChunk, Removed: r.Timeline.Readers(), Past: r.Past.Changes, Erased: r.Past.Floors(),
+		Holds: r.Wanted.HoldsChunk, Removed: r.Timeline.Readers(), Past: r.Past.Changes, Erased: r.Past.Floors(),
 	}
 }

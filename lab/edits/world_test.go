@@ -9,7 +9,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/records/moving"
+	"keystead.example/keystead/internal/vault/records/transfer"
 )
 
 // A store is the product's side of a device.
@@ -22,7 +22,7 @@ type store interface {
 	remove(target store)
 	checkpoint()
 	forgetPurged()
-	former() moving.Former
+	former() transfer.FormerVault
 
 	// These return another: a new member, the same after a restart, one from its backup, and the founder of an empty vault.
 	invite() store
@@ -177,7 +177,7 @@ func (w *world) move(d *device) {
 	d.store = w.moved(d.store)
 	purges := w.purgesUnheardBy(d, late)
 	for _, follower := range only(w.devices[:], func(p *device) bool { return p != d }) {
-		// A follower holds again what was purged or discarded unknown to it. The tests of package moving judge that.
+		// A follower holds again what was purged or discarded unknown to it. The tests of package transfer judge that.
 		if slices.ContainsFunc(d.knows.events(), func(e *event) bool { return !follower.knows[e] && e.takesValues() }) || w.showsErased(follower, d) {
 			w.sync(left, follower)
 		}
@@ -231,9 +231,9 @@ func (w *world) carry(from, to store, first bool) {
 	var draft records.Draft
 	var err error
 	if first {
-		draft, err = moving.MoveIn(to.state(), w.wall(), rand.Reader, former)
+		draft, err = transfer.MoveIn(to.state(), w.wall(), rand.Reader, former)
 	} else {
-		draft, _, err = moving.Bring(to.state(), w.wall(), rand.Reader, former)
+		draft, _, err = transfer.Bring(to.state(), w.wall(), rand.Reader, former)
 	}
 	ok(err)
 	for _, body := range draft.Bodies {

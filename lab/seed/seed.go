@@ -134,7 +134,7 @@ func fill(c *core.Core, at time.Time, random *rand.ChaCha8, entries []keystead.E
 	for i, e := range entries {
 		in[i] = transfer.Entry{Path: e.Path, Fields: e.Fields}
 		for _, f := range e.Files {
-			file, err := codec.Seal(bytes.NewReader(f.Data), random, func(chunk []byte) error { c.Replica.Stock.PutChunk(chunk); return nil })
+			file, err := codec.Seal(bytes.NewReader(f.Data), random, func(chunk []byte) error { c.Replica.Wanted.PutChunk(chunk); return nil })
 			if err != nil {
 				return err
 			}

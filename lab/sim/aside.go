@@ -27,7 +27,7 @@ func (w *world) asideFrom() int {
 // workAside starts the core's next long work, if it has any.
 func (d *device) workAside() {
 	began := d.Core
-	work := began.Replica.Aside.NextWork()
+	work := began.Replica.Background.NextWork()
 	if work == nil {
 		return
 	}

@@ -6,7 +6,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/records/unpurge"
+	"keystead.example/keystead/internal/vault/records/transfer"
 	"keystead.example/keystead/internal/vault/txn"
 	"keystead.example/keystead/lab/sim/env"
 	"keystead.example/keystead/lab/sim/model"
@@ -45,7 +45,7 @@ func (w *world) recoverable(r *model.Revision, value string) bool {
 			attic = append(attic, txn.AtticFile{Name: file.Name, Data: file.Data})
 		}
 		vanished, _, err := d.Core.Replica.Past.Vanished(w.model.Paper, slices.Values(attic))
-		draft, _, err := env.Must(vanished, err).Unpurge(0, bytes.NewReader(make([]byte, 16)), unpurge.Unpurging{Holds: func(format.Hash) bool { return true }})
+		draft, _, err := env.Must(vanished, err).Unpurge(0, bytes.NewReader(make([]byte, 16)), transfer.Unpurging{Holds: func(format.Hash) bool { return true }})
 		state := env.Must(records.Load(nil, nil))
 		for _, b := range env.Must(draft, err).Bodies {
 			state.Apply(records.Batch{Body: b.Data})

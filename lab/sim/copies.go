@@ -7,9 +7,9 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/vault/peering/peers"
+	"keystead.example/keystead/internal/vault/findings"
+	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/replica"
-	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 // Copies and restores may end in an alarm. The owner then takes the next step that it names, and that must work.

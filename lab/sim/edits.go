@@ -109,7 +109,7 @@ func (d *device) attach(l *line) error {
 			return records.Draft{}, err
 		}
 		f := env.Must(codec.Seal(bytes.NewReader(noted.File), d.random, func(chunk []byte) error {
-			d.Core.Replica.Stock.PutChunk(chunk)
+			d.Core.Replica.Wanted.PutChunk(chunk)
 			return nil
 		}))
 		return edit.Attach(state, now, d.random, noted.Path, noted.Value, f)

@@ -4,8 +4,8 @@ package sim
 func init() {
 	rules = append(rules, []struct{ scenario, file, old, new string }{
 		{"suspended-hears-by-mailbox", "sync/exchange/replies.go", "if b.held[id] > 0 &&", "if false &&"},
-		{"suspended-by-unknown-recovery", "vault/peering/meeting/dismissal.go", "case m.IsFromStranger():", "case false:"},
-		{"removed-hears-after-months", "vault/peering/meeting/dismissal.go", "membership.Removed && !slices.ContainsFunc(removals, mayLackWord):", "membership.Removed && !slices.ContainsFunc(removals[:0], mayLackWord):"},
+		{"suspended-by-unknown-recovery", "vault/letters/meeting_dismissal.go", "case m.IsFromStranger():", "case false:"},
+		{"removed-hears-after-months", "vault/letters/meeting_dismissal.go", "membership.Removed && !slices.ContainsFunc(removals, mayLackWord):", "membership.Removed && !slices.ContainsFunc(removals[:0], mayLackWord):"},
 		{"word-of-a-recovery-is-left-again", "sync/routes/choose.go", "m.replica.Places.VisitsHome():", "false:"},
 		{"first-address-fills-up", "sync/schedule/mailbox.go", " || !dp.hasMoved(l) {", " || true {"},
 		{"sleepers-miss-a-renewal-on-relays", "sync/schedule/strangers.go", "		s.speaker.takeWho(p, from)\n", ""},

@@ -6,7 +6,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/vault/reports/findings"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/txn"
 	"keystead.example/keystead/lab/sim/env"
 	"keystead.example/keystead/lab/sim/model"

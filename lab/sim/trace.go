@@ -9,7 +9,7 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/sync/exchange"
-	"keystead.example/keystead/internal/vault/reports/findings"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/lab/sim/env"
 )
 

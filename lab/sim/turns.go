@@ -9,7 +9,7 @@ import (
 
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/kv"
-	"keystead.example/keystead/internal/vault/peering/offers"
+	"keystead.example/keystead/internal/vault/letters"
 	"keystead.example/keystead/lab/sim/env"
 )
 
@@ -132,7 +132,7 @@ func (d *device) outgrowsQuota() bool {
 		room /= 2
 	}
 	items := slices.AppendSeq(slices.Collect(maps.Values(d.Disk.Tables[kv.Chunks])), maps.Values(d.Disk.Tables[kv.Bodies]))
-	return room != 0 && slices.ContainsFunc(items, func(item []byte) bool { return len(item)+offers.PartOverhead > room })
+	return room != 0 && slices.ContainsFunc(items, func(item []byte) bool { return len(item)+letters.PartOverhead > room })
 }
 
 func (r *rota) turn(d *device) {

@@ -53,7 +53,7 @@ func (b *Batch) flush() error {
 			return err
 		}
 		for _, chunk := range chunks {
-			b.stored = append(b.stored, c.Replica.Stock.PutChunk(chunk))
+			b.stored = append(b.stored, c.Replica.Wanted.PutChunk(chunk))
 		}
 		return nil
 	})
@@ -70,7 +70,7 @@ func Abandon(d *driver.Driver, stored []format.Hash) {
 	few := min(len(stored), 2)
 	for _, chunks := range [][]format.Hash{stored[:few], stored[few:]} {
 		err = errors.Join(err,
-			d.Do(func(c *core.Core) error { c.Replica.Stock.Abandon(chunks); return nil }),
+			d.Do(func(c *core.Core) error { c.Replica.Wanted.Abandon(chunks); return nil }),
 			d.View(func(*core.Core) error { return d.Store().Tidy() }),
 			d.View(shrink))
 	}
@@ -115,7 +115,7 @@ func chunk(d *driver.Driver, id format.Hash) (data []byte, err error) {
 // Holds reports whether all of a file has reached this device.
 func Holds(d *driver.Driver, f records.File) (all bool) {
 	err := d.View(func(c *core.Core) error {
-		all = !slices.ContainsFunc(f.Chunks, func(h format.Hash) bool { return !c.Replica.Stock.HoldsChunk(h) })
+		all = !slices.ContainsFunc(f.Chunks, func(h format.Hash) bool { return !c.Replica.Wanted.HoldsChunk(h) })
 		return nil
 	})
 	return all && err == nil

@@ -10,7 +10,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/frames"
 	"keystead.example/keystead/internal/vault/kv"
-	"keystead.example/keystead/internal/vault/recovery/backup"
+	"keystead.example/keystead/internal/vault/recovery"
 )
 
 // FuzzBackup reads arbitrary files, and arbitrary batches that are validly sealed.
@@ -56,7 +56,7 @@ func FuzzLabel(f *testing.F) {
 		_ = frames.WriteLabelled(&b, backupKind, sealed, func(emit func([]byte) error) error { return emit([]byte("frame")) })
 		return b.Bytes()
 	}
-	sound := format.Encode(backup.NewLabel([]format.Ref{{Seq: 1}}, []format.Hash{{1}}, nil))
+	sound := format.Encode(recovery.NewLabel([]format.Ref{{Seq: 1}}, []format.Hash{{1}}, nil))
 	f.Add(sound)
 	f.Add(file(sound))
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -49,7 +49,7 @@ func (d *Driver) workAside() {
 	if d.aside.ended != nil || d.core == nil {
 		return
 	}
-	work := d.core.Replica.Aside.NextWork()
+	work := d.core.Replica.Background.NextWork()
 	if work == nil && d.aside.scrub {
 		work = d.scrubber()
 	}

@@ -9,7 +9,7 @@ import (
 	"keystead.example/keystead/internal/host/storage"
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/vault/records/unpurge"
+	"keystead.example/keystead/internal/vault/records/transfer"
 	"keystead.example/keystead/internal/vault/replica"
 	"keystead.example/keystead/internal/vault/txn"
 )
@@ -54,7 +54,7 @@ func (d *Driver) adoptEarlierAttic() {
 }
 
 // Vanished also returns the names of the attic's damaged files. It must be called under the lock.
-func (d *Driver) Vanished(paper *crypt.Device, takenBack *int) (*unpurge.Vanished, []string, error) {
+func (d *Driver) Vanished(paper *crypt.Device, takenBack *int) (*transfer.Vanished, []string, error) {
 	if d.unadopted != nil {
 		d.adoptEarlierAttic() // There may be room by now.
 	}
@@ -85,7 +85,7 @@ func (d *Driver) Vanished(paper *crypt.Device, takenBack *int) (*unpurge.Vanishe
 // ForgetPurged makes every purge final, unless editCount is given and is out of date.
 func (d *Driver) ForgetPurged(editCount *int) error {
 	return d.View(func(c *core.Core) error {
-		if editCount != nil && *editCount != c.Replica.Final.EditCount() {
+		if editCount != nil && *editCount != c.Replica.Horizon.EditCount() {
 			return errs.Also(errors.New("an edit has come meanwhile, and it may be a purge"), storage.ErrChanged)
 		}
 		if c.Replica.Joining() {

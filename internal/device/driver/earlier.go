@@ -11,11 +11,11 @@ import (
 
 	"keystead.example/keystead/internal/host/storage"
 	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
-	"keystead.example/keystead/internal/vault/members/keys"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/replica"
-	"keystead.example/keystead/internal/vault/reports/status"
+	"keystead.example/keystead/internal/vault/status"
 )
 
 // Pairing a folder again sets its store aside, and starts an empty one. Until that has the vault, reads, backups

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/vault/reports/status"
+	"keystead.example/keystead/internal/vault/status"
 )
 
 // comingWait is how long a copy of the vault waits for what is being fetched.

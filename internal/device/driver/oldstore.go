@@ -7,9 +7,9 @@ import (
 	"keystead.example/keystead/internal/device/errs"
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
-	"keystead.example/keystead/internal/vault/members/keys"
-	"keystead.example/keystead/internal/vault/recovery/salvage"
+	"keystead.example/keystead/internal/vault/recovery"
 )
 
 // GiveWayTo closes both devices, and puts the next one's store in this one's place. It needs this one's lock.
@@ -81,7 +81,7 @@ func (d *Driver) guardOldStore(recovered bool) error {
 		if isUseless(err) {
 			err = nil // Damage to its history must not keep the device's own keys in it.
 		}
-		return append(own, salvage.WithSpares(grants)...), err
+		return append(own, recovery.WithSpares(grants)...), err
 	})
 	if isUseless(err) {
 		return nil

@@ -15,8 +15,8 @@ import (
 	"keystead.example/keystead/internal/labhook"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
-	"keystead.example/keystead/internal/vault/members/keys"
 )
 
 // New locks a folder. Open, Install, LoadToRecover or Rehearse then gives the driver its store and core.
@@ -80,7 +80,7 @@ func (d *Driver) Open() (strays []format.Hash, err error) {
 	if d.unwritten = d.guard.Missing(); d.unwritten {
 		return nil, nil
 	}
-	strays = d.core.Replica.Stock.Strays()
+	strays = d.core.Replica.Wanted.Strays()
 	if d.hooks.OnOpen != nil {
 		d.hooks.OnOpen(d.core.Replica.Reporter.Contents())
 	}

@@ -9,8 +9,8 @@ import (
 	"keystead.example/keystead/internal/lists"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/vault/content/chunks"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/replica"
 	"keystead.example/keystead/internal/vault/txn"
@@ -33,7 +33,7 @@ func readSound(c *core.Core, f func(*records.State) error) error {
 		err = f(s)
 	}
 	if errors.Is(err, records.ErrNotFound) {
-		return chunks.ErrRotted
+		return local.ErrRotted
 	}
 	return err
 }
@@ -51,7 +51,7 @@ func (d *Driver) readOnce(f func(*records.State) error) error {
 	err := d.View(func(c *core.Core) (err error) {
 		if merge, err = c.Replica.BeginRecords(); errors.Is(err, replica.ErrJoining) {
 			return d.readEarlier(f)
-		} else if errors.Is(err, chunks.ErrRotted) {
+		} else if errors.Is(err, local.ErrRotted) {
 			return readSound(c, f)
 		} else if err != nil {
 			return err
@@ -88,7 +88,7 @@ func (d *Driver) Write(f func(s *records.State, now int64) (records.Draft, error
 			return err
 		}
 		c.Replica.Current.WatchRecords()
-		s.SetStore(c.Replica.Stock.HoldsChunk)
+		s.SetStore(c.Replica.Wanted.HoldsChunk)
 		draft, err := f(s, d.options.Now().UnixMilli())
 		if err == nil {
 			last, err = c.Replica.Save(draft)
@@ -107,7 +107,7 @@ func (d *Driver) AwaitRecords() { d.AwaitRecordsUntil(context.Background()) }
 // AwaitRecordsUntil is AwaitRecords that ends with ctx, and reports whether they are merged.
 func (d *Driver) AwaitRecordsUntil(ctx context.Context) bool {
 	err := d.Await(ctx, func(c *core.Core) bool {
-		if !c.Replica.Aside.AwaitsRecords() || d.CurrentFault() != nil {
+		if !c.Replica.Background.AwaitsRecords() || d.CurrentFault() != nil {
 			return true
 		}
 		d.workAside()
@@ -128,16 +128,16 @@ func (d *Driver) CountRecords() {
 	}
 }
 
-// Glance is as in package aside.
+// Glance is as in compaction.Background.
 func (d *Driver) Glance(narrow records.Narrow, read func(*records.State)) bool {
 	c := d.coreToGlanceAt()
-	return c != nil && c.Replica.Aside.Glance(d.turnsOf(c), narrow, read)
+	return c != nil && c.Replica.Background.Glance(d.turnsOf(c), narrow, read)
 }
 
-// ReadAhead is as in package aside.
+// ReadAhead is as in compaction.Background.
 func (d *Driver) ReadAhead() bool {
 	c := d.coreToGlanceAt()
-	return c != nil && c.Replica.Aside.ReadAhead(d.turnsOf(c))
+	return c != nil && c.Replica.Background.ReadAhead(d.turnsOf(c))
 }
 
 func (d *Driver) coreToGlanceAt() (began *core.Core) {

@@ -7,20 +7,20 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/recovery/salvage"
-	"keystead.example/keystead/internal/vault/reports/status"
+	"keystead.example/keystead/internal/vault/recovery"
+	"keystead.example/keystead/internal/vault/status"
 )
 
 // Glean reads a folder that does not load, in memory. chunk returns nil for one that is lost. Abort must follow.
 func (d *Driver) Glean(passphrase []byte) (s *records.State, chunk func(format.Hash) []byte, err error) {
-	left, err := d.folder.SalvageInMemory(salvage.TableOf)
+	left, err := d.folder.SalvageInMemory(recovery.TableOf)
 	if left == nil {
 		return nil, nil, err
 	}
 	if d.store = left; err == nil {
-		s, err = salvage.Glean(left, left.Found().Others, func(w crypt.Wrapped) (*crypt.Author, error) { return Unwrap(w, passphrase) })
+		s, err = recovery.Glean(left, left.Found().Others, func(w crypt.Wrapped) (*crypt.Author, error) { return Unwrap(w, passphrase) })
 	}
-	return s, func(h format.Hash) []byte { return salvage.Chunk(left, h) }, err
+	return s, func(h format.Hash) []byte { return recovery.SalvageChunk(left, h) }, err
 }
 
 // beginStrandedBackup is beginBackup for a device that waits for a piece of its snapshot. A recovery takes no base that

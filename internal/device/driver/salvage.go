@@ -9,12 +9,12 @@ import (
 
 	"keystead.example/keystead/internal/host/storage"
 	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/findings"
+	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
-	"keystead.example/keystead/internal/vault/members/keys"
-	"keystead.example/keystead/internal/vault/recovery/salvage"
+	"keystead.example/keystead/internal/vault/recovery"
 	"keystead.example/keystead/internal/vault/replica"
-	"keystead.example/keystead/internal/vault/reports/findings"
-	"keystead.example/keystead/internal/vault/reports/status"
+	"keystead.example/keystead/internal/vault/status"
 )
 
 // ReadFolder opens the folder's vault, and salvages it first if it is damaged. The caller must close the store.
@@ -117,7 +117,7 @@ func (d *Driver) leaveMemory() {
 
 // mend makes some remains into a store that loads. It strands a base only if told to, or if there is no other way.
 func (d *Driver) mend(strandBases bool, read salvager) (left storage.Remains, c *core.Core, err error) {
-	if left, err = read(salvage.TableOf); left == nil {
+	if left, err = read(recovery.TableOf); left == nil {
 		return nil, nil, err
 	}
 	found := left.Found()
@@ -147,7 +147,7 @@ func (d *Driver) baseIsLost(c *core.Core) bool {
 
 // keepSpares gives each act and base its spare. If that fails, the next start tries again. It needs the lock.
 func (d *Driver) keepSpares() {
-	due, err := salvage.SparesDue(d.store)
+	due, err := recovery.SparesDue(d.store)
 	if err == nil && due != nil {
 		err = d.store.Commit(due)
 	}

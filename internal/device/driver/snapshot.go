@@ -6,7 +6,7 @@ import (
 	"keystead.example/keystead/internal/device/marks"
 	"keystead.example/keystead/internal/host/storage"
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/vault/members/keys"
+	"keystead.example/keystead/internal/vault/keys"
 )
 
 // OpenSnapshot returns a driver that only reads. It has no store, and so is never flushed. Forget closes it.

@@ -11,7 +11,7 @@ import (
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/vault/servers/editions"
+	"keystead.example/keystead/internal/vault/servers"
 )
 
 const (
@@ -26,7 +26,7 @@ const (
 )
 
 // fetch asks some servers and the publisher, and takes each edition as it comes. The error is the publisher's, unless a server has stood in.
-func (f *Follower) fetch(ctx context.Context, fetch editions.Fetch, servers []wire.Server, stranded bool) (validator string, err error) {
+func (f *Follower) fetch(ctx context.Context, fetch servers.Fetch, servers []wire.Server, stranded bool) (validator string, err error) {
 	var later *serverlist.List
 	var answered int
 	first, stop := context.WithCancel(ctx)
@@ -73,7 +73,7 @@ func (f *Follower) fromServers(ctx context.Context, own *serverlist.List, server
 	return later, answered
 }
 
-func (f *Follower) fromPublisher(ctx context.Context, fetch editions.Fetch) (validator string, err error) {
+func (f *Follower) fromPublisher(ctx context.Context, fetch servers.Fetch) (validator string, err error) {
 	if !transport.HasSockets {
 		return "", transport.ErrNoSockets
 	}

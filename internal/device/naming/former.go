@@ -5,8 +5,8 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/vault/members/membership"
-	"keystead.example/keystead/internal/vault/members/removal"
+	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/removal"
 )
 
 // Renews reports whether one of a device's removals is that by its own new keys.

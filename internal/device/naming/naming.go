@@ -13,9 +13,9 @@ import (
 	"keystead.example/keystead/internal/names"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/vault/members/membership"
+	"keystead.example/keystead/internal/vault/findings"
+	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/replica"
-	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 // ShortID is the fewest digits of a device's ID that name it.

@@ -11,7 +11,7 @@ import (
 	"keystead.example/keystead/internal/device/rounds"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/records/moving"
+	"keystead.example/keystead/internal/vault/records/transfer"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
@@ -26,7 +26,7 @@ func (i *Invitation) checkMove() error {
 	if i.request.Leaves == nil {
 		return nil
 	}
-	related, err := driver.Query(i.device, func(s *records.State) (bool, error) { return moving.CameFrom(s, *i.request.Leaves), nil })
+	related, err := driver.Query(i.device, func(s *records.State) (bool, error) { return transfer.CameFrom(s, *i.request.Leaves), nil })
 	if err == nil && !related {
 		return ErrUnrelated
 	}

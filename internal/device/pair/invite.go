@@ -23,10 +23,10 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/sync/pairing"
-	"keystead.example/keystead/internal/vault/members/membership"
-	"keystead.example/keystead/internal/vault/members/removal"
+	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/removal"
 	"keystead.example/keystead/internal/vault/replica"
-	"keystead.example/keystead/internal/vault/reports/status"
+	"keystead.example/keystead/internal/vault/status"
 )
 
 // Newcomer is a device that asks to be paired. The library's type of that name explains it.

@@ -25,10 +25,10 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/sync/pairing"
-	"keystead.example/keystead/internal/vault/members/keys"
-	"keystead.example/keystead/internal/vault/members/removal"
+	"keystead.example/keystead/internal/vault/findings"
+	"keystead.example/keystead/internal/vault/keys"
+	"keystead.example/keystead/internal/vault/removal"
 	"keystead.example/keystead/internal/vault/replica"
-	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 // sponsorSilence is how long a newcomer waits without any word from its sponsor.

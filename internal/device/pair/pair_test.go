@@ -10,7 +10,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/sync/pairing"
-	"keystead.example/keystead/internal/vault/members/removal"
+	"keystead.example/keystead/internal/vault/removal"
 )
 
 func TestAWithdrawnInvitationExpiresAndLetsTheDeviceGoOffline(t *testing.T) {

@@ -19,7 +19,7 @@ import (
 	"keystead.example/keystead/internal/lists"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/vault/members/membership"
+	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/replica"
 )
@@ -198,7 +198,7 @@ func (p *Pusher) plannedPushes(hurry bool) (plan []duePush) {
 			t.since = now
 		}
 		due := t.ration.Due
-		if slices.ContainsFunc(peer.Wants, p.device.Core().Replica.Stock.HoldsChunk) {
+		if slices.ContainsFunc(peer.Wants, p.device.Core().Replica.Wanted.HoldsChunk) {
 			due = t.ration.DueWhileFetching
 		}
 		at, ever := due(now, news, hurry)

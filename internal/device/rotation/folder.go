@@ -17,7 +17,7 @@ import (
 	"keystead.example/keystead/internal/host/wholefile"
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/recovery/backup"
+	"keystead.example/keystead/internal/vault/recovery"
 )
 
 // markerName is a file that stays in the folder. Without it, the empty place where a disk is usually mounted would
@@ -87,7 +87,7 @@ func list(dir string, signers map[format.DeviceID]bool) (names []string, err err
 }
 
 // read returns a file's label and SHA-256. It finds no label in one that is cut short, unreadable or another vault's.
-func read(path string, home crypt.Secret) (label backup.Label, sum format.Hash, found bool) {
+func read(path string, home crypt.Secret) (label recovery.Label, sum format.Hash, found bool) {
 	f, err := os.Open(path)
 	if err != nil {
 		return label, sum, false
@@ -118,7 +118,7 @@ func (p *pass) write(ctx context.Context, stem string, fill func(io.Writer) (isW
 	if err != nil {
 		return err
 	}
-	file := backup.Rotated{Name: stem + short, Age: p.age, Sum: format.Hash(hash.Sum(nil))}
+	file := recovery.Rotated{Name: stem + short, Age: p.age, Sum: format.Hash(hash.Sum(nil))}
 	if _, sum, found := read(path, p.home); !found || sum != file.Sum {
 		return errors.Join(errors.New("the file does not read back as it was written"), os.Remove(path))
 	}

@@ -6,7 +6,7 @@ import (
 
 	"keystead.example/keystead/internal/host/sleep"
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/vault/reports/status"
+	"keystead.example/keystead/internal/vault/status"
 )
 
 const (

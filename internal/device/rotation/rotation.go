@@ -20,16 +20,16 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/vault/compaction/attic"
-	"keystead.example/keystead/internal/vault/recovery/backup"
+	"keystead.example/keystead/internal/vault/checkpoint"
+	"keystead.example/keystead/internal/vault/recovery"
 	"keystead.example/keystead/internal/vault/replica"
-	"keystead.example/keystead/internal/vault/reports/status"
+	"keystead.example/keystead/internal/vault/status"
 )
 
 const (
 	day = 24 * time.Hour
 	// keptFor is how long a file outlasts the next one's writing. The store's age counts, and one step of the clock can add a day to that.
-	keptFor = attic.KeptFor + day
+	keptFor = checkpoint.AtticKeptFor + day
 	// alwaysKept of the latest files stay however old they are, in case the last has rotted.
 	alwaysKept = 2
 )
@@ -49,12 +49,12 @@ type Keeper struct {
 
 // pass is one look at the folder.
 type pass struct {
-	backup.Rotation
+	recovery.Rotation
 	self    format.DeviceID
 	signers map[format.DeviceID]bool
 	home    crypt.Secret
 	// own is the device's label as it began, and age the store's.
-	own   backup.Label
+	own   recovery.Label
 	age   int64
 	lacks bool
 	size  int64 // of the file that it wrote
@@ -64,7 +64,7 @@ type pass struct {
 func New(d *driver.Driver) *Keeper { return &Keeper{driver: d} }
 
 // Trouble says why the last pass failed, if it did. It needs the driver's lock.
-func (k *Keeper) Trouble(kept backup.Rotation) string {
+func (k *Keeper) Trouble(kept recovery.Rotation) string {
 	if k.trouble != "" && k.last.Folder == kept.Folder {
 		return k.trouble
 	}
@@ -141,9 +141,9 @@ func (p *pass) path(i int) string { return filepath.Join(p.Folder, p.Files[i].Na
 func (p *pass) isShort() bool { return strings.HasSuffix(p.Files[len(p.Files)-1].Name, short) }
 
 // latest reads the last file, and finds nothing unless that is as this store wrote it.
-func (p *pass) latest() (backup.Label, bool) {
+func (p *pass) latest() (recovery.Label, bool) {
 	if len(p.Files) == 0 {
-		return backup.Label{}, false
+		return recovery.Label{}, false
 	}
 	last := len(p.Files) - 1
 	label, sum, found := read(p.path(last), p.home)
@@ -157,17 +157,17 @@ func (k *Keeper) takeStock(p *pass) (fuller, err error) {
 	if err != nil {
 		return nil, err
 	}
-	p.Files = slices.DeleteFunc(p.Files, func(f backup.Rotated) bool { return !slices.Contains(names, f.Name) })
+	p.Files = slices.DeleteFunc(p.Files, func(f recovery.Rotated) bool { return !slices.Contains(names, f.Name) })
 	for _, name := range names {
-		if slices.ContainsFunc(p.Files, func(f backup.Rotated) bool { return f.Name == name }) {
+		if slices.ContainsFunc(p.Files, func(f recovery.Rotated) bool { return f.Name == name }) {
 			continue
 		}
 		path := filepath.Join(p.Folder, name)
 		label, _, found := read(path, p.home)
-		if found && k.holds(func(c *core.Core) bool { return c.Replica.Auditor.Compare(c.Replica.Label(), label) == backup.Fuller }) {
+		if found && k.holds(func(c *core.Core) bool { return c.Replica.Auditor.Compare(c.Replica.Label(), label) == recovery.Fuller }) {
 			fuller = fmt.Errorf("%s has changes that this device lacks; if no sync brings them, recover from that file, or move it away", path)
 		} else {
-			p.Files = append(p.Files, backup.Rotated{Name: name, Age: p.age})
+			p.Files = append(p.Files, recovery.Rotated{Name: name, Age: p.age})
 		}
 	}
 	return fuller, nil
@@ -225,6 +225,6 @@ func (k *Keeper) prune(p *pass) (err error) {
 			err = failure
 		}
 	}
-	p.Files = slices.DeleteFunc(p.Files, func(f backup.Rotated) bool { return slices.Contains(gone, f.Name) })
+	p.Files = slices.DeleteFunc(p.Files, func(f recovery.Rotated) bool { return slices.Contains(gone, f.Name) })
 	return err
 }

@@ -8,7 +8,7 @@ import (
 	"keystead.example/keystead/internal/device/driver"
 	"keystead.example/keystead/internal/device/errs"
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/vault/members/membership"
+	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/replica"
 )
 

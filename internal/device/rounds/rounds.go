@@ -16,7 +16,7 @@ import (
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/sync/schedule"
 	"keystead.example/keystead/internal/sync/tally"
-	"keystead.example/keystead/internal/vault/members/membership"
+	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/replica"
 )
 

@@ -12,7 +12,7 @@ import (
 	"keystead.example/keystead/internal/lists"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/tally"
-	"keystead.example/keystead/internal/vault/reports/status"
+	"keystead.example/keystead/internal/vault/status"
 )
 
 // verdict says in which ways a round fell short. merged says that all that has come is in the records. It needs the lock.

@@ -6,7 +6,7 @@ import (
 
 	"keystead.example/keystead/internal/device/naming"
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/vault/reports/findings"
+	"keystead.example/keystead/internal/vault/findings"
 )
 
 // nextIfNotRestored has the two causes of that alarm which call for new keys. A restore does not: they would

@@ -5,8 +5,8 @@ import (
 
 	"keystead.example/keystead/internal/device/naming"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/members/membership"
-	"keystead.example/keystead/internal/vault/reports/findings"
+	"keystead.example/keystead/internal/vault/findings"
+	"keystead.example/keystead/internal/vault/membership"
 )
 
 // describeRename gives IDs and first names, since the present ones are what is in question.

@@ -12,8 +12,8 @@ import (
 	"keystead.example/keystead/internal/lists"
 	"keystead.example/keystead/internal/names"
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/vault/compaction/agreement"
-	"keystead.example/keystead/internal/vault/members/membership"
+	"keystead.example/keystead/internal/vault/agreement"
+	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/replica"
 )
 

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"keystead.example/keystead/internal/vault/reports/status"
+	"keystead.example/keystead/internal/vault/status"
 )
 
 func TestALackSaysWhatIsAwaited(t *testing.T) {

@@ -2,7 +2,7 @@ package wording
 
 import (
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/vault/reports/findings"
+	"keystead.example/keystead/internal/vault/findings"
 )
 
 // describeSalvage says what damage to the store has cost.

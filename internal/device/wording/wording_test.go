@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/reports/findings"
+	"keystead.example/keystead/internal/vault/findings"
 )
 
 // A name is its owner's text, or a thief's, and the owner pastes what stands between backquotes.

@@ -8,7 +8,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/testrun"
-	"keystead.example/keystead/internal/vault/reports/status"
+	"keystead.example/keystead/internal/vault/status"
 )
 
 // Every roster is built from all acts, so one that is costly to judge must not be stored.
@@ -59,7 +59,7 @@ func TestEchoedTimeStaysPrintable(t *testing.T) {
 
 func TestReplayedRequestCostsLittle(t *testing.T) {
 	r, d := newRig(t, 2)
-	chunk := d[0].Replica.Stock.PutChunk(make([]byte, format.ChunkSize))
+	chunk := d[0].Replica.Wanted.PutChunk(make([]byte, format.ChunkSize))
 	d[0].Scheduler.SetOnline(true)
 	want := d[0].flush().Want
 	relay := want[slices.IndexFunc(want, func(p wire.Path) bool { return p.Role == wire.Relay })]

@@ -13,7 +13,7 @@ import (
 func TestSaveRefusesAnAttachmentWhoseChunksWereDropped(t *testing.T) {
 	r, d := newRig(t, 1)
 	d[0].put("file")
-	file, err := codec.Seal(bytes.NewReader([]byte("scan")), rand.Reader, func(chunk []byte) error { d[0].Replica.Stock.PutChunk(chunk); return nil })
+	file, err := codec.Seal(bytes.NewReader([]byte("scan")), rand.Reader, func(chunk []byte) error { d[0].Replica.Wanted.PutChunk(chunk); return nil })
 	r.ok(err)
 	d[0].flush()
 	again := d[0].copy()

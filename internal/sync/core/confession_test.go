@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"keystead.example/keystead/internal/vault/reports/findings"
+	"keystead.example/keystead/internal/vault/findings"
 )
 
 // A longer branch only seems to be ahead, so the statement that showed it must not be forgotten for the next.

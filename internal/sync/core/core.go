@@ -15,7 +15,7 @@ import (
 	"keystead.example/keystead/internal/sync/schedule"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/replica"
-	"keystead.example/keystead/internal/vault/reports/status"
+	"keystead.example/keystead/internal/vault/status"
 )
 
 // Config is everything that a Core takes from outside.

@@ -7,7 +7,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/vault/content/chunks"
+	"keystead.example/keystead/internal/vault/local"
 )
 
 // emptyAnswer is a reader whose first request for an attachment has just been answered with nothing.
@@ -117,7 +117,7 @@ func TestAPeerIsAskedForEveryMissingChunk(t *testing.T) {
 	for i := range lost {
 		lost[i] = format.Sum("lost", format.Encode(i))
 	}
-	e.reader.Replica.Chunks.(*chunks.Set).Await(lost)
+	e.reader.Replica.Chunks.(*local.ChunkSet).Await(lost)
 	for range 30 {
 		e.reader.rig.elapsed += 90 * time.Millisecond
 		e.step()

@@ -9,8 +9,8 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 // impose offers a victim, as the thief's base, a true snapshot whose spine has some more links than the thief holds.

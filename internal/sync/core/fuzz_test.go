@@ -14,9 +14,9 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server/mailbox"
 	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/records/edit"
-	"keystead.example/keystead/internal/vault/reports/findings"
 	"keystead.example/keystead/lab/memdisk"
 )
 

@@ -39,7 +39,7 @@ func TestAPurgeSendsOnePieceOfTheSnapshot(t *testing.T) {
 		d[0].purge("scratch")
 		for _, envelope := range d[0].envelopes() {
 			d[1].take(envelope)
-			chunks = max(chunks, len(d[1].Replica.Stock.MissingChunks()))
+			chunks = max(chunks, len(d[1].Replica.Wanted.MissingChunks()))
 		}
 		meet(d...)
 		return chunks

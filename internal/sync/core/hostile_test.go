@@ -11,11 +11,11 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server/mailbox"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/codec"
 	"keystead.example/keystead/internal/vault/records/edit"
-	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 func accusation(s wire.Server) format.Header {
@@ -183,7 +183,7 @@ func TestInventedCheckpointDoesNotWipeADevice(t *testing.T) {
 	d[0].put("mine")
 	meet(d...)
 	thief, junk := steal(d[1]), []byte("not a snapshot")
-	h := format.Header{Kind: format.Checkpoint, Parents: d[0].Replica.Graph().Frontier(), Chunks: []format.Hash{d[1].Replica.Stock.PutChunk(junk)}, Op: &format.Op{Snapshot: 1, KeepsAll: true}}
+	h := format.Header{Kind: format.Checkpoint, Parents: d[0].Replica.Graph().Frontier(), Chunks: []format.Hash{d[1].Replica.Wanted.PutChunk(junk)}, Op: &format.Op{Snapshot: 1, KeepsAll: true}}
 	k := thief.sign(h, nil)
 	s := format.Statement{Device: d[1].Replica.ID(), Counter: 1 << 20, Bases: []format.Digest{thief.tips[0].Hash.Short()}}
 	statement := format.NewStatement(d[1].Replica.Vault(), s, d[1].keys.Link.Sign)
@@ -217,7 +217,7 @@ func TestSecondRecoveryShutsOutTheFirst(t *testing.T) {
 func TestErasedAttachmentIsNotSyncedUntilItIsHeld(t *testing.T) {
 	r, d := newRig(t, 2)
 	d[0].put("file")
-	file, err := codec.Seal(bytes.NewReader(make([]byte, 100<<10)), rand.Reader, func(chunk []byte) error { d[0].Replica.Stock.PutChunk(chunk); return nil })
+	file, err := codec.Seal(bytes.NewReader(make([]byte, 100<<10)), rand.Reader, func(chunk []byte) error { d[0].Replica.Wanted.PutChunk(chunk); return nil })
 	r.ok(err)
 	edit := d[0].edit(func(s *records.State, now int64) (records.Draft, error) {
 		return edit.Attach(s, now, rand.Reader, "file", "scan", file)

@@ -7,7 +7,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/reports/findings"
+	"keystead.example/keystead/internal/vault/findings"
 )
 
 // Both ends can derive an envelope's key, so a copy of a device's locked folder can seal to

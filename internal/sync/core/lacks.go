@@ -1,6 +1,6 @@
 package core
 
-import "keystead.example/keystead/internal/vault/reports/status"
+import "keystead.example/keystead/internal/vault/status"
 
 // Lacks lists what the device knows that it lacks, and marks what is being fetched.
 func (c *Core) Lacks() []status.Lack {

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"keystead.example/keystead/internal/vault/reports/status"
+	"keystead.example/keystead/internal/vault/status"
 )
 
 func (m *member) lacks(reason status.Reason) bool {

@@ -24,15 +24,15 @@ func TestAPeerWithNoRoomIsNotTakenToHoldAnAttachment(t *testing.T) {
 	edit, chunk := author.attach("file", "scan")
 	author.purge("other")
 	meet(author, full)
-	if author.Replica.Graph().Get(edit) != nil || !full.Replica.Stock.WaitsForRoom() || full.Replica.Stock.HoldsChunk(chunk) {
-		t.Fatalf("erased: %t, waits: %t, held: %t", author.Replica.Graph().Get(edit) == nil, full.Replica.Stock.WaitsForRoom(), full.Replica.Stock.HoldsChunk(chunk))
+	if author.Replica.Graph().Get(edit) != nil || !full.Replica.Wanted.WaitsForRoom() || full.Replica.Wanted.HoldsChunk(chunk) {
+		t.Fatalf("erased: %t, waits: %t, held: %t", author.Replica.Graph().Get(edit) == nil, full.Replica.Wanted.WaitsForRoom(), full.Replica.Wanted.HoldsChunk(chunk))
 	}
 	if author.Replica.Acks.Synced(edit) {
 		t.Fatal("an attachment that only its author holds is shown as synced")
 	}
 
 	room = 1 << 30
-	if meet(author, full); !full.Replica.Stock.HoldsChunk(chunk) || !author.Replica.Acks.Synced(edit) {
+	if meet(author, full); !full.Replica.Wanted.HoldsChunk(chunk) || !author.Replica.Acks.Synced(edit) {
 		t.Fatal("the attachment is not synced once there is room")
 	}
 }

@@ -40,7 +40,7 @@ func TestRefutedCheckpointStaysRefutedWhileLocked(t *testing.T) {
 	d[0].put("mine")
 	meet(d...)
 	thief, junk := steal(d[1]), []byte("not a snapshot")
-	k := thief.sign(format.Header{Kind: format.Checkpoint, Parents: d[0].Replica.Graph().Frontier(), Chunks: []format.Hash{d[1].Replica.Stock.PutChunk(junk)}, Op: &format.Op{Snapshot: 1, KeepsAll: true}}, nil)
+	k := thief.sign(format.Header{Kind: format.Checkpoint, Parents: d[0].Replica.Graph().Frontier(), Chunks: []format.Hash{d[1].Replica.Wanted.PutChunk(junk)}, Op: &format.Op{Snapshot: 1, KeepsAll: true}}, nil)
 	s := format.Statement{Device: d[1].Replica.ID(), Counter: 1 << 20, Bases: []format.Digest{thief.tips[0].Hash.Short()}}
 	d[0].take(thief.seal(d[0], &format.Letter{Statement: format.NewStatement(d[1].Replica.Vault(), s, d[1].keys.Link.Sign).Raw, Acts: []format.Signed{k}, Chunks: [][]byte{junk}}))
 	var err error

@@ -18,7 +18,7 @@ const attachmentSize = 100 << 10
 
 func (m *member) attach(path, name string) (made, chunk format.Hash) {
 	m.rig.Helper()
-	file, err := codec.Seal(bytes.NewReader(make([]byte, attachmentSize)), rand.Reader, func(chunk []byte) error { m.Replica.Stock.PutChunk(chunk); return nil })
+	file, err := codec.Seal(bytes.NewReader(make([]byte, attachmentSize)), rand.Reader, func(chunk []byte) error { m.Replica.Wanted.PutChunk(chunk); return nil })
 	m.rig.ok(err)
 	return m.edit(func(s *records.State, now int64) (records.Draft, error) {
 		return edit.Attach(s, now, rand.Reader, path, name, file)

@@ -3,8 +3,8 @@ package core
 import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/kv"
-	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 // Driver is the machine that a core runs on: a real device, or a simulated one.

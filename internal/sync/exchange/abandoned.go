@@ -5,7 +5,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/vault/recovery/rollback"
+	"keystead.example/keystead/internal/vault/peering"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
@@ -14,7 +14,7 @@ import (
 
 // hasForgotten reports whether a peer has been restored since one of its counters. Copies speak for their own deposits.
 func hasForgotten(p *replica.Peer, counter uint64) bool {
-	return len(p.Copies) == 0 && rollback.HasLeapt(counter, p.Stated.Counter)
+	return len(p.Copies) == 0 && peering.HasLeapt(counter, p.Stated.Counter)
 }
 
 // noteForgotten takes, once each, the offers from before their writers' restores. Word of a restore may come after the

@@ -6,7 +6,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/peering/peers"
+	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
@@ -68,7 +68,7 @@ func (x *Exchange) BeginBundle(all bool, receipts []format.Receipt, emit func(en
 		return slices.DeleteFunc(chunks, func(h format.Hash) bool {
 			repeat := taken[h]
 			taken[h] = true
-			return repeat || !x.replica.Stock.HoldsChunk(h)
+			return repeat || !x.replica.Wanted.HoldsChunk(h)
 		})
 	}
 	// Revisions are of use only after the snapshots under them, and chunks after the revisions.
@@ -89,7 +89,7 @@ func (x *Exchange) BeginBundle(all bool, receipts []format.Receipt, emit func(en
 
 // BundleChunk seals a chunk that BeginBundle has left, or returns nil if that has been erased since.
 func (x *Exchange) BundleChunk(h format.Hash) (envelope []byte, err error) {
-	if x.replica.Stock.HoldsChunk(h) {
+	if x.replica.Wanted.HoldsChunk(h) {
 		envelope = x.SealFull(x.replica.Readback.EncloseChunk(new(format.Letter), h), x.replica.Peers.All()...)
 	}
 	return envelope, errors.Join(x.replica.Err(), x.replica.Chunks.RotIn(h))

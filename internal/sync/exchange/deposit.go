@@ -8,8 +8,8 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/vault/members/membership"
-	"keystead.example/keystead/internal/vault/peering/offers"
+	"keystead.example/keystead/internal/vault/letters"
+	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
@@ -136,7 +136,7 @@ func (b *Mailbox) addDismissals(request *wire.CheckIn) {
 	}
 	removedAt := func(m *membership.Member) int64 { return m.Removals[0].Time }
 	slices.SortStableFunc(members, func(m, o *membership.Member) int { return cmp.Compare(removedAt(o), removedAt(m)) })
-	pageRoom := replyRoom - len(members)*offers.UrgentLimit
+	pageRoom := replyRoom - len(members)*letters.UrgentLimit
 	b.crowdedOut = nil
 	for _, m := range members {
 		part := wire.Part{ID: b.replyID(m.LinkDH)}
@@ -178,7 +178,7 @@ func (b *Mailbox) lacksDismissalOf(m *membership.Member) bool {
 // Room returns the quota for a plan.
 func (b *Mailbox) Room() int {
 	dismissed, taken := b.dismissed(), b.replyBytes()
-	reserved := min(len(dismissed)*offers.UrgentLimit+taken, b.Quota/2)
+	reserved := min(len(dismissed)*letters.UrgentLimit+taken, b.Quota/2)
 	for _, m := range dismissed {
 		taken += b.held[b.replyID(m.LinkDH)]
 	}

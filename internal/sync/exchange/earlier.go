@@ -5,7 +5,7 @@ import (
 	"keystead.example/keystead/internal/vault/replica"
 )
 
-// Earlier is what a head has for keys that this device has since replaced. See envelopes.Post.OpenEarlier.
+// Earlier is what a head has for keys that this device has since replaced. See letters.Envelopes.OpenEarlier.
 type Earlier struct {
 	*replica.Mail
 	stated *format.SignedStatement

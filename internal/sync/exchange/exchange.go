@@ -8,7 +8,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/peering/offers"
+	"keystead.example/keystead/internal/vault/letters"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
@@ -16,7 +16,7 @@ import (
 const (
 	// InlineLimit bounds the revisions, and apart from them the chunks, that ride along in a letter or a
 	// check-in. More is offered, and fetched by ranges.
-	InlineLimit = offers.InlineLimit
+	InlineLimit = letters.InlineLimit
 	// greetingLimit bounds the revisions in a greeting, which may find nobody there.
 	greetingLimit = 4 << 10
 	// livePage is the size of a page that a peer is offered, and maxLivePages how many it is offered at once.

@@ -7,7 +7,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/vault/peering/offers"
+	"keystead.example/keystead/internal/vault/letters"
 )
 
 // fitHead fits a head that has a slot's whole room.
@@ -52,7 +52,7 @@ func TestAHeadFitsWithTheLargestStatement(t *testing.T) {
 		Statement: make([]byte, format.MaxStatement), Acts: []format.Signed{{Header: make([]byte, 80<<10)}}, Pin: new(format.Signature),
 		Offer: slices.Repeat([]format.Item{{Size: wire.MaxPart}}, wire.MaxParts),
 	}
-	head := fitHead(letter, 0, func() []byte { return append(format.Encode(letter), make([]byte, offers.PartOverhead)...) })
+	head := fitHead(letter, 0, func() []byte { return append(format.Encode(letter), make([]byte, letters.PartOverhead)...) })
 	if len(head) > wire.MaxHead || len(letter.Offer) != wire.MaxParts || letter.Pin != nil {
 		t.Errorf("the head has %d bytes, offers %d parts, and has the pin %v", len(head), len(letter.Offer), letter.Pin)
 	}

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/peering/offers"
+	"keystead.example/keystead/internal/vault/letters"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
@@ -29,7 +29,7 @@ func (x *Exchange) HeadStart(id format.DeviceID, least, most int) (envelopes [][
 	seal := func(letter *format.Letter, _ bool) { envelopes = append(envelopes, x.SealFull(letter, p)) }
 	sealChunks := func(chunks []format.Hash) {
 		for len(chunks) > 0 {
-			letter, some := new(format.Letter), offers.Page(chunks, r.Readback.ChunkSize, format.PageSize)
+			letter, some := new(format.Letter), letters.Page(chunks, r.Readback.ChunkSize, format.PageSize)
 			for _, h := range some {
 				r.Readback.EncloseChunk(letter, h)
 			}

@@ -6,9 +6,9 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/vault/peering/peers"
+	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/replica"
-	"keystead.example/keystead/internal/vault/servers/places"
+	"keystead.example/keystead/internal/vault/servers"
 )
 
 // A restored or copied folder inherits its slot with a deposit in it, which may be the only copy of an edit whose
@@ -30,7 +30,7 @@ type inheritance struct {
 	asked  *wire.FetchRange // nil once it is answered
 	short  bool             // something could not be read
 	// of is nil unless the slot is one of earlier keys. parents are then the revisions that it waits for.
-	of      *places.Abandoned
+	of      *servers.Abandoned
 	parents []format.Ref
 	// gathers says that its pages are only kept in memory, for a peer's statement to choose from.
 	gathers bool

@@ -6,14 +6,14 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/peering/offers"
+	"keystead.example/keystead/internal/vault/letters"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
 // Push returns the envelope that carries new revisions to every peer, with their attachments if those are
 // small. If the revisions are many it carries only the statement, and each peer pulls them.
 func (x *Exchange) Push(fresh []*history.Node) []byte {
-	fresh = offers.Whole(fresh, InlineLimit)
+	fresh = letters.Whole(fresh, InlineLimit)
 	letter := x.replica.Enclose(x.Letter(format.Tell), nil, fresh)
 	x.encloseSmallChunks(letter, fresh, InlineLimit)
 	return x.SealLive(letter, fresh, x.replica.Peers.All()...)
@@ -49,7 +49,7 @@ func (x *Exchange) encloseSmallChunks(letter *format.Letter, nodes []*history.No
 func (x *Exchange) Greeting(acts []*format.Revision, unsent bool) (*format.Letter, []*history.Node) {
 	var nodes []*history.Node
 	if unsent {
-		nodes = offers.Whole(x.replica.Offers.Unsent(), greetingLimit)
+		nodes = letters.Whole(x.replica.Offers.Unsent(), greetingLimit)
 	}
 	return x.replica.Enclose(x.Letter(format.Ask), acts, nodes), nodes
 }
@@ -59,7 +59,7 @@ const PageLimit = livePage
 
 // LongGreeting is a Greeting with up to PageLimit of this device's revisions that no peer holds.
 func (x *Exchange) LongGreeting(acts []*format.Revision) (*format.Letter, []*history.Node) {
-	nodes := offers.Whole(x.replica.Graph().Outside(x.replica.ID(), x.replica.Offers.PeerTips(), history.Likely), PageLimit)
+	nodes := letters.Whole(x.replica.Graph().Outside(x.replica.ID(), x.replica.Offers.PeerTips(), history.Likely), PageLimit)
 	return x.replica.Enclose(x.Letter(format.Ask), acts, nodes), nodes
 }
 
@@ -96,7 +96,7 @@ func (x *Exchange) EncloseBacklog(letter *format.Letter, urgent []*format.Revisi
 	}
 	pages := actPages(acts, livePage)
 	for len(nodes) > 0 && len(pages) < maxLivePages {
-		page := offers.Page(nodes, mentioned.size, livePage)
+		page := letters.Page(nodes, mentioned.size, livePage)
 		pages, nodes = append(pages, mentioned.page(nil, page)), nodes[len(page):]
 	}
 	for _, page := range pages[:min(len(pages), wire.MaxParts)] {
@@ -139,7 +139,7 @@ func (x *Exchange) RangeRequest(p *replica.Peer, r format.Range) []byte {
 // Piece answers a peer's request for part of a chunk, or of a page that it was offered.
 func (x *Exchange) Piece(p *replica.Peer, r *format.Range) *format.Piece {
 	parcel := x.note(p).offered[r.ID]
-	if x.replica.Stock.HoldsChunk(r.ID) {
+	if x.replica.Wanted.HoldsChunk(r.ID) {
 		parcel = x.newChunk(r.ID)
 	}
 	piece := &format.Piece{ID: r.ID, Offset: r.Offset}
@@ -173,7 +173,7 @@ func (x *Exchange) StatementsOf(pass func(*replica.Peer) bool) (statements [][]b
 			statements = append(statements, p.Stated.Raw)
 		}
 	}
-	return offers.Within(statements, func(s []byte) int { return len(s) }, offers.UrgentLimit)
+	return letters.Within(statements, func(s []byte) int { return len(s) }, letters.UrgentLimit)
 }
 
 // NewsTo reports whether a peer's latest statement says something that a reader has not heard.

@@ -125,13 +125,13 @@ func (x *Exchange) NeededChunks(o *Offer, urgent bool) []format.Item {
 	counts := func(h format.Hash) bool { return !urgent || !x.replica.Chunks.Deferred(h) }
 	missing := map[uint64]bool{}
 	if slices.ContainsFunc(o.items, func(item format.Item) bool { return item.Kind == format.PackItem }) {
-		for _, h := range x.replica.Stock.MissingChunks() {
+		for _, h := range x.replica.Wanted.MissingChunks() {
 			if counts(h) {
 				missing[briefName(h)] = true
 			}
 		}
 	}
-	return x.replica.Stock.ThatFit(o.pick(func(item format.Item) bool {
+	return x.replica.Wanted.ThatFit(o.pick(func(item format.Item) bool {
 		if item.Kind == format.PackItem {
 			return slices.ContainsFunc(item.Last, func(name uint64) bool { return missing[name] })
 		}

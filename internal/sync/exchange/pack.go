@@ -38,7 +38,7 @@ func (x *Exchange) chunkParcels(chunks []format.Hash, most, limit int) (parcels 
 	var pack []format.Hash
 	seen, size := map[format.Hash]bool{}, 0
 	for _, h := range chunks {
-		if seen[h] || !x.replica.Stock.HoldsChunk(h) {
+		if seen[h] || !x.replica.Wanted.HoldsChunk(h) {
 			continue
 		}
 		seen[h] = true
@@ -63,7 +63,7 @@ func (x *Exchange) chunkParcels(chunks []format.Hash, most, limit int) (parcels 
 // encodePack returns nil if one of the chunks has been erased, or has rotted.
 func (x *Exchange) encodePack(chunks []format.Hash) (data []byte) {
 	for _, h := range chunks {
-		if !x.replica.Stock.HoldsChunk(h) {
+		if !x.replica.Wanted.HoldsChunk(h) {
 			return nil
 		}
 		chunk := x.replica.Readback.ChunkData(h)
@@ -95,8 +95,8 @@ func unpack(item format.Item, data []byte) (chunks [][]byte) {
 func (x *Exchange) TakeItem(item format.Item, data []byte) (taken, bad bool) {
 	if item.Kind != format.PackItem {
 		x.replica.TakeChunks(data)
-		taken = x.replica.Stock.HoldsChunk(item.ID)
-		return taken, !taken && x.replica.Chunks.Misses(item.ID) && !x.replica.Stock.WaitsForRoom()
+		taken = x.replica.Wanted.HoldsChunk(item.ID)
+		return taken, !taken && x.replica.Chunks.Misses(item.ID) && !x.replica.Wanted.WaitsForRoom()
 	}
 	chunks := unpack(item, data)
 	return x.replica.TakeChunks(chunks...), chunks == nil

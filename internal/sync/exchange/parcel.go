@@ -9,9 +9,9 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/members/trust"
-	"keystead.example/keystead/internal/vault/peering/offers"
+	"keystead.example/keystead/internal/vault/letters"
 	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/trust"
 )
 
 // A page is
@@ -87,7 +87,7 @@ func (m mentions) page(acts []*format.Revision, nodes []*history.Node) *Parcel {
 
 func actPages(acts []*format.Revision, limit int) (pages []*Parcel) {
 	for len(acts) > 0 {
-		page := offers.Page(acts, trust.ActSize, limit)
+		page := letters.Page(acts, trust.ActSize, limit)
 		pages, acts = append(pages, newPage(page, nil)), acts[len(page):]
 	}
 	return pages
@@ -107,7 +107,7 @@ func (x *Exchange) encode(p *Parcel) []byte {
 	case p.Kind == format.PackItem:
 		data = x.encodePack(p.chunks)
 	case p.Kind == format.ChunkItem:
-		if x.replica.Stock.HoldsChunk(p.ID) {
+		if x.replica.Wanted.HoldsChunk(p.ID) {
 			data = x.replica.Readback.ChunkData(p.ID)
 		}
 	case p.parked != nil:

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/peering/offers"
+	"keystead.example/keystead/internal/vault/letters"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
@@ -22,7 +22,7 @@ func isParked(item format.Item) bool {
 func (x *Exchange) parkedParts(peers []*replica.Peer, limit int) (pages []*Part, chunks []format.Hash) {
 	sizeOf := func(rev *format.Revision) int { return rev.Raw.Size() }
 	for parked := x.replica.Carried.Loose(); len(parked) > 0; {
-		page := offers.Page(parked, sizeOf, limit)
+		page := letters.Page(parked, sizeOf, limit)
 		hashes, size := make([]format.Hash, len(page)), pageLength+pageFraming+pinSize
 		for i, rev := range page {
 			hashes[i], size, chunks = rev.Hash, size+sizeOf(rev), append(chunks, rev.Chunks...)

@@ -9,7 +9,7 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/replica"
-	"keystead.example/keystead/internal/vault/servers/boxes"
+	"keystead.example/keystead/internal/vault/servers"
 )
 
 // Part is one item of a deposit. Its ID follows from what it holds, so a plan needs no memory: a mailbox
@@ -45,7 +45,7 @@ type demand struct {
 	quota     int
 	pages     []*Part
 	wants     []want
-	honouring map[boxes.Promise]*Plan
+	honouring map[servers.Promise]*Plan
 }
 
 // want is one reader's share of that. needs leaves out of its queue what only may be of use.
@@ -71,7 +71,7 @@ func (x *Exchange) Plan(peers []*replica.Peer, quota int) *Plan {
 	acts, revisions, chunks := x.actParts(peers, limit, quota/2), x.pagesFor(peers, limit), chunkParts{}
 	parked, parkedChunks := x.parkedParts(peers, limit)
 	revisions = append(revisions, parked...)
-	d := &demand{quota: quota, pages: slices.Concat(acts, revisions), honouring: map[boxes.Promise]*Plan{}}
+	d := &demand{quota: quota, pages: slices.Concat(acts, revisions), honouring: map[servers.Promise]*Plan{}}
 	for _, p := range peers {
 		lacked := func(parts []*Part) []*Part {
 			return slices.DeleteFunc(slices.Clone(parts), func(part *Part) bool { return !slices.Contains(part.For, p) })

@@ -7,7 +7,7 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/replica"
-	"keystead.example/keystead/internal/vault/servers/boxes"
+	"keystead.example/keystead/internal/vault/servers"
 )
 
 // What has been called left stays for its week, whatever its readers come to lack later. So it is called that only while
@@ -25,11 +25,11 @@ func leaves(parts []*Part, quota, spares int) bool {
 }
 
 // promise returns what this device has called left here in the last week.
-func (b *Mailbox) promise() boxes.Promise {
+func (b *Mailbox) promise() servers.Promise {
 	if p := b.memory().Promise; b.x.timeTo(p.At).Abs() < wire.Retention {
 		return p
 	}
-	return boxes.Promise{}
+	return servers.Promise{}
 }
 
 // Honour returns a plan that leaves out nothing which has been called left here.
@@ -45,7 +45,7 @@ func (b *Mailbox) Honour(plan *Plan) *Plan {
 }
 
 // promised returns the parts that have some of what a promise covers. A reader that has come or gone back since lacks more than it did.
-func (x *Exchange) promised(d *demand, promise boxes.Promise) (parts []*Part) {
+func (x *Exchange) promised(d *demand, promise servers.Promise) (parts []*Part) {
 	later := map[format.Hash]bool{}
 	log := x.replica.Graph().Log()
 	from, _ := slices.BinarySearchFunc(log, &history.Node{Pos: promise.FilesPos + 1}, history.ByPos)
@@ -99,7 +99,7 @@ func (b *Mailbox) NoteWhole(w Write) {
 		earlier := b.x.promised(w.Plan.demand, promise)
 		pages = append(pages, slices.DeleteFunc(earlier, func(p *Part) bool { return !p.Attachment })...)
 	}
-	memory.Whole = boxes.Whole{OverQuota: !filesFit}
+	memory.Whole = servers.Whole{OverQuota: !filesFit}
 	if !filesFit && !leaves(pages, quota, 1) || !b.hasPages(w) {
 		return
 	}
@@ -118,7 +118,7 @@ func (b *Mailbox) NoteWhole(w Write) {
 		}
 	}
 	if memory.Promise = promise; len(needed) == 0 {
-		memory.Promise = boxes.Promise{}
+		memory.Promise = servers.Promise{}
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/replica"
-	"keystead.example/keystead/internal/vault/servers/boxes"
+	"keystead.example/keystead/internal/vault/servers"
 )
 
 // Before a device uploads pages that a peer has too, it reads that peer's head. A head lists parts that may never have
@@ -27,13 +27,13 @@ type keeperSearch struct {
 	wanted []format.DeviceID      // whose heads the next requests ask for
 	sought map[wire.SlotID]uint64 // the counters at which those were last asked for
 
-	candidate   *boxes.Keeper
+	candidate   *servers.Keeper
 	unshown     map[wire.PartID]uint32 // the sizes of its parts for which no answer has come
 	failedAt    map[wire.SlotID]uint64 // the counters of heads whose parts were not shown
 	failedShows int
 	mustReread  bool
 
-	confirmed   *boxes.Keeper
+	confirmed   *servers.Keeper
 	confirmedAt int64
 }
 
@@ -103,8 +103,8 @@ func (b *Mailbox) NoteSought(a Answer) {
 }
 
 // bestKeeper returns a peer whose head spares enough of some uploads, or nil. One that is always on goes first.
-func (b *Mailbox) bestKeeper(holders []*replica.Peer, uploads []*Part, whole *Plan) (best *boxes.Keeper) {
-	alwaysOn := func(k *boxes.Keeper) uint32 { return min(b.x.Peer(k.ID).Stated.Beacon, 1) }
+func (b *Mailbox) bestKeeper(holders []*replica.Peer, uploads []*Part, whole *Plan) (best *servers.Keeper) {
+	alwaysOn := func(k *servers.Keeper) uint32 { return min(b.x.Peer(k.ID).Stated.Beacon, 1) }
 	for _, p := range holders {
 		o := b.offers[p.ID]
 		if o == nil || !o.Complete || !o.keeps() || o.Stated.Restored || b.failedAt[o.Slot] == o.Stated.Counter+b.offset(p.ID) {
@@ -120,11 +120,11 @@ func (b *Mailbox) bestKeeper(holders []*replica.Peer, uploads []*Part, whole *Pl
 }
 
 // keeperOf returns what would be remembered of a deposit. A reader that the last keeper has failed stays so until it catches up.
-func (b *Mailbox) keeperOf(p *replica.Peer, d *Deposit) *boxes.Keeper {
+func (b *Mailbox) keeperOf(p *replica.Peer, d *Deposit) *servers.Keeper {
 	r, last := b.x.replica, b.memory().Keeper
-	k := &boxes.Keeper{
+	k := &servers.Keeper{
 		ID: p.ID, Head: wire.Position{Slot: d.Slot, Counter: d.Stated.Counter + b.offset(p.ID)}, Until: d.until, Frontier: d.Stated.Frontier(),
-		Incarnation: b.memory().Receipt.Incarnation, Readers: map[format.DeviceID]boxes.Reader{}, Since: r.Now(),
+		Incarnation: b.memory().Receipt.Incarnation, Readers: map[format.DeviceID]servers.BoxReader{}, Since: r.Now(),
 	}
 	if last != nil && last.Until <= k.Until {
 		k.Since = last.Since
@@ -143,7 +143,7 @@ func (b *Mailbox) keeperOf(p *replica.Peer, d *Deposit) *boxes.Keeper {
 		if reader.Arrived <= d.madeAt { // What it said before that deposit was made is no complaint about it.
 			planned = max(planned, reader.Stated.Counter)
 		}
-		k.Readers[reader.ID] = boxes.Reader{Planned: planned, From: from}
+		k.Readers[reader.ID] = servers.BoxReader{Planned: planned, From: from}
 	}
 	return k
 }
@@ -152,7 +152,7 @@ func (b *Mailbox) keeperOf(p *replica.Peer, d *Deposit) *boxes.Keeper {
 func (b *Mailbox) askToShow() (requests []*wire.FetchRange) {
 	k, last := b.candidate, b.memory().Keeper
 	o := b.offers[k.ID]
-	sameReaders := func(a, b boxes.Reader) bool { return a.Planned == b.Planned }
+	sameReaders := func(a, b servers.BoxReader) bool { return a.Planned == b.Planned }
 	goesOn := b.usable(last) && last.ID == k.ID && maps.EqualFunc(last.Readers, k.Readers, sameReaders)
 	b.unshown = map[wire.PartID]uint32{}
 	for _, item := range o.items {

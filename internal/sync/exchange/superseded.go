@@ -8,7 +8,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/peering/offers"
+	"keystead.example/keystead/internal/vault/letters"
 )
 
 // A growing log regroups a slot's pages, and more attachments its packs. A check-in drops every part that it does not name,
@@ -131,7 +131,7 @@ func (b *Mailbox) spaceBeside(plan *Plan, counts func(*Part) bool) space {
 // Stage fits a write beside the superseded parts. What has no room yet is put off: each successor that arrives frees some.
 // If none has room, the first go with the check-in, which a mailbox applies in one step.
 func (b *Mailbox) Stage(w Write) Write {
-	most := wire.MaxData - len(b.dismissed())*offers.UrgentLimit - b.replyBytes()
+	most := wire.MaxData - len(b.dismissed())*letters.UrgentLimit - b.replyBytes()
 	for swapped := w; ; {
 		kept := b.superseded(swapped)
 		if staged, fits := b.stageBeside(swapped, kept); fits {

@@ -10,7 +10,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/vault/recovery/rollback"
+	"keystead.example/keystead/internal/vault/peering"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
@@ -171,7 +171,7 @@ func (x *Exchange) Signed(s *format.SignedStatement) {
 	}
 }
 
-func (x *Exchange) upToDateProof(p *replica.Peer, digest format.Hash, echo rollback.Issued) []byte {
+func (x *Exchange) upToDateProof(p *replica.Peer, digest format.Hash, echo peering.Issued) []byte {
 	counter := binary.BigEndian.AppendUint64(nil, echo.Counter)
 	// The label is the reply's earlier name. It is hashed, so it stays.
 	return x.proof(p, "nod", digest[:], binary.BigEndian.AppendUint64(counter, uint64(echo.Time)))
@@ -186,9 +186,9 @@ func (x *Exchange) UpToDate(channel wire.Name, p *replica.Peer, greeting *format
 	case row.EchoTime > x.replica.Now() || x.replica.Since(row.EchoTime) > upToDateFor:
 	case greeting.Hash != p.Stated.Hash || p.Stated.Restored || x.Copied() || p.Stranger:
 	case p.Diverged != 0 || row.Diverged != 0:
-	case x.replica.Offers.HasAnythingFor(p) || x.replica.Contact.MustFetchFrom(p) || len(x.replica.Stock.MissingChunks()) > 0:
+	case x.replica.Offers.HasAnythingFor(p) || x.replica.Contact.MustFetchFrom(p) || len(x.replica.Wanted.MissingChunks()) > 0:
 	case digestOf(x.replica.Statements.Draft()) == x.digest && x.replica.Editions.Handovers() == x.digestHandovers:
-		return x.token(UpToDate, channel, x.upToDateProof(p, x.digest, rollback.Issued{Counter: greeting.Counter, Time: greeting.Time}))
+		return x.token(UpToDate, channel, x.upToDateProof(p, x.digest, peering.Issued{Counter: greeting.Counter, Time: greeting.Time}))
 	}
 	return nil
 }

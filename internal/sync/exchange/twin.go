@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/members/trust"
-	"keystead.example/keystead/internal/vault/peering/offers"
+	"keystead.example/keystead/internal/vault/letters"
+	"keystead.example/keystead/internal/vault/trust"
 )
 
 // twinRoom bounds what one letter brings a twin. It fits the largest revision, and a reply in a mailbox.
@@ -28,14 +28,14 @@ func (x *Exchange) EncloseForTwin(letter *format.Letter, wants []format.Hash) *f
 	if twin == nil {
 		return letter
 	}
-	acts := offers.Within(x.replica.Offers.ActsFor(twin), trust.ActSize, twinRoom)
+	acts := letters.Within(x.replica.Offers.ActsFor(twin), trust.ActSize, twinRoom)
 	room := twinRoom - sizeOf(acts, nil)
-	wants = slices.DeleteFunc(slices.Clone(wants), func(h format.Hash) bool { return !x.replica.Stock.HoldsChunk(h) })
-	for _, h := range offers.Within(offers.Page(wants, x.replica.Readback.ChunkSize, format.MaxChunk), x.replica.Readback.ChunkSize, room) {
+	wants = slices.DeleteFunc(slices.Clone(wants), func(h format.Hash) bool { return !x.replica.Wanted.HoldsChunk(h) })
+	for _, h := range letters.Within(letters.Page(wants, x.replica.Readback.ChunkSize, format.MaxChunk), x.replica.Readback.ChunkSize, room) {
 		x.replica.Readback.EncloseChunk(letter, h)
 		room -= x.replica.Readback.ChunkSize(h)
 	}
-	nodes := offers.Within(offers.Page(x.replica.Offers.RevisionsFor(twin), offers.NodeSize, livePage), offers.NodeSize, room)
+	nodes := letters.Within(letters.Page(x.replica.Offers.RevisionsFor(twin), letters.NodeSize, livePage), letters.NodeSize, room)
 	x.encloseSmallChunks(letter, nodes, InlineLimit)
 	return x.replica.Enclose(letter, acts, nodes)
 }
@@ -48,7 +48,7 @@ func (x *Exchange) SealForTwin(letter *format.Letter) []byte {
 // DiffersFromTwin reports whether a twin has spoken, and either of the two lacks what the other has.
 func (x *Exchange) DiffersFromTwin() bool {
 	twin := x.replica.Rollback.Twin()
-	return twin != nil && (x.replica.Contact.MustFetchFrom(twin) || x.replica.Offers.HasRevisionsFor(twin) || len(x.replica.Stock.MissingChunks()) > 0 && x.replica.Stock.HasChunksFor(twin))
+	return twin != nil && (x.replica.Contact.MustFetchFrom(twin) || x.replica.Offers.HasRevisionsFor(twin) || len(x.replica.Wanted.MissingChunks()) > 0 && x.replica.Wanted.HasChunksFor(twin))
 }
 
 // LeaveForTwin has the next check-in leave a letter for a twin.

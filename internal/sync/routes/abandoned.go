@@ -6,11 +6,11 @@ import (
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/replica"
-	"keystead.example/keystead/internal/vault/servers/places"
+	"keystead.example/keystead/internal/vault/servers"
 )
 
 // addAbandoned keeps in use the mailboxes where this folder's earlier keys may have slots, until those are read.
-func (m *Map) addAbandoned(current *serverlist.List, earlier []places.EarlierList) {
+func (m *Map) addAbandoned(current *serverlist.List, earlier []servers.EarlierList) {
 	for _, a := range m.replica.Places.Abandoned() {
 		m.addAbandonedOn(current, a)
 		for _, list := range earlier {
@@ -21,7 +21,7 @@ func (m *Map) addAbandoned(current *serverlist.List, earlier []places.EarlierLis
 	}
 }
 
-func (m *Map) addAbandonedOn(list *serverlist.List, a *places.Abandoned) {
+func (m *Map) addAbandonedOn(list *serverlist.List, a *servers.Abandoned) {
 	for _, secret := range m.replica.Places.PlacesOfAbandoned(a) {
 		p := m.addPlace(secret, list)
 		p.relays, p.extra, p.abandoned = nil, true, a
@@ -49,7 +49,7 @@ func (m *Map) OnlyForEarlierKeys(server wire.Server) (only bool) {
 }
 
 // HasRead reports whether enough of those mailboxes have been read in each place. needed says how many of n that is.
-func (m *Map) HasRead(a *places.Abandoned, needed func(n int) int) (mapped bool) {
+func (m *Map) HasRead(a *servers.Abandoned, needed func(n int) int) (mapped bool) {
 	for _, p := range m.places {
 		if p.abandoned != a {
 			continue

@@ -6,7 +6,7 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/vault/replica"
-	"keystead.example/keystead/internal/vault/servers/places"
+	"keystead.example/keystead/internal/vault/servers"
 )
 
 // Each offer of the owner's own servers has places of its own, under the vault's secrets. Where the list has mailboxes no sync
@@ -18,7 +18,7 @@ func (m *Map) addOwn(listed *serverlist.List) {
 	offers, beside := r.Places.OwnServers(), listed != nil && len(listed.Mailboxes) > 0
 	// A peer that knows of none of them reads none. One that has not heard of the list may have nothing else.
 	counts := func(p *replica.Peer) bool {
-		knows := slices.ContainsFunc(offers, func(o places.Own) bool { return r.Peers.Confirmed(p, o.Act) })
+		knows := slices.ContainsFunc(offers, func(o servers.Own) bool { return r.Peers.Confirmed(p, o.Act) })
 		return knows && (!beside || !r.Places.KnowsList(p))
 	}
 	for _, own := range offers {

@@ -8,7 +8,7 @@ import (
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/replica"
-	"keystead.example/keystead/internal/vault/servers/places"
+	"keystead.example/keystead/internal/vault/servers"
 )
 
 // How many servers a vault uses, and how far down its ranking it goes to find them.
@@ -65,7 +65,7 @@ type place struct {
 	// act is the one that set its list, if the owner has since set another.
 	act *format.Revision
 	// abandoned is nil unless the place is on the map for the slots of earlier keys.
-	abandoned *places.Abandoned
+	abandoned *servers.Abandoned
 }
 
 // usual returns the mailboxes that devices use there while none fails.

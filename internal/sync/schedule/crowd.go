@@ -84,7 +84,7 @@ func (dl *dialler) standsByEarly(l *link.Link, rank int) bool {
 
 func (dl *dialler) rampFacts() ramp.Facts {
 	s := dl.s
-	lacksChunks := len(s.replica.Stock.MissingChunks()) > 0
+	lacksChunks := len(s.replica.Wanted.MissingChunks()) > 0
 	return ramp.Facts{
 		Now: s.clock.Now, Patience: s.links.Patience(), Slow: s.links.Slow(), Crowded: s.links.Crowded(), Fetching: s.downloads.Fetching(), Mustering: s.round.mustering != nil,
 		Relayed: s.links.Any(func(l *link.Link) bool { return l.Role == wire.Relay && l.Works() && !l.Leased }),
@@ -94,7 +94,7 @@ func (dl *dialler) rampFacts() ramp.Facts {
 			return !peer.IsHere(p) && s.replica.Since(p.Known.Arrived) > s.clock.Now-s.round.roundAt
 		}),
 		Behind: s.peers.Any(func(p *peer.Peer) bool {
-			return s.peers.MustFetchFrom(p) || lacksChunks && s.replica.Stock.HasChunksFor(p.Known)
+			return s.peers.MustFetchFrom(p) || lacksChunks && s.replica.Wanted.HasChunksFor(p.Known)
 		}),
 	}
 }

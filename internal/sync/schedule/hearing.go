@@ -6,7 +6,7 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/schedule/link"
 	"keystead.example/keystead/internal/sync/schedule/tuning"
-	"keystead.example/keystead/internal/vault/members/membership"
+	"keystead.example/keystead/internal/vault/membership"
 )
 
 // doorkeeper deals with devices that are not peers.

@@ -43,7 +43,7 @@ func (dp *depositor) fetchInherited() {
 	}
 	for _, a := range s.replica.Places.Abandoned() {
 		needed := tally.ToRead
-		if len(s.replica.Stock.MissingChunks()) > 0 {
+		if len(s.replica.Wanted.MissingChunks()) > 0 {
 			needed = func(all int) int { return all } // Any one may be the only one with an attachment.
 		}
 		// A peer's answer may bring a removal that this folder has forgotten, and so another place.

@@ -11,7 +11,7 @@ import (
 	"keystead.example/keystead/internal/sync/schedule/peer"
 	"keystead.example/keystead/internal/sync/schedule/tuning"
 	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/servers/boxes"
+	"keystead.example/keystead/internal/vault/servers"
 )
 
 // visitOuter gives package reach its facts, and reports whether the outer mailboxes have new work.
@@ -48,7 +48,7 @@ func (dl *dialler) visitOuter(calm bool) bool {
 	}
 	memory, begun := dl.outer.Step(f, stored)
 	if memory != stored {
-		s.replica.Boxes.SetOuterVisits(boxes.OuterVisits(memory))
+		s.replica.Boxes.SetOuterVisits(servers.OuterVisits(memory))
 		s.boxes.saveWithin(tuning.AckSave)
 	}
 	if begun {

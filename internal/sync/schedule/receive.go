@@ -13,7 +13,7 @@ import (
 	"keystead.example/keystead/internal/sync/schedule/link"
 	"keystead.example/keystead/internal/sync/schedule/peer"
 	"keystead.example/keystead/internal/sync/schedule/tuning"
-	"keystead.example/keystead/internal/vault/peering/peers"
+	"keystead.example/keystead/internal/vault/peers"
 )
 
 // Receive takes in a message from a path.

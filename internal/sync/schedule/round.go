@@ -11,8 +11,8 @@ import (
 	"keystead.example/keystead/internal/sync/schedule/peer"
 	"keystead.example/keystead/internal/sync/schedule/tuning"
 	"keystead.example/keystead/internal/sync/tally"
-	"keystead.example/keystead/internal/vault/peering/peers"
-	"keystead.example/keystead/internal/vault/reports/findings"
+	"keystead.example/keystead/internal/vault/findings"
+	"keystead.example/keystead/internal/vault/peers"
 )
 
 // A round begins on connecting, waking or a beacon, and asks every path afresh.

@@ -182,7 +182,7 @@ func (s *Scheduler) commit() (Output, error) {
 
 // Settle makes the next Flush write all that is only in memory.
 func (s *Scheduler) Settle() {
-	s.replica.Aside.Hurry()
+	s.replica.Background.Hurry()
 	for _, p := range s.peers.All {
 		p.ConfessedAt = min(p.ConfessedAt, s.clock.Now)
 	}

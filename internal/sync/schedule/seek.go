@@ -42,7 +42,7 @@ func (k *Seeker) Look(s *Scheduler, now bool) (search Search) {
 		switch {
 		case relayed && settled:
 			due = 0
-		case now || len(s.replica.Stock.MissingChunks()) > 1 && s.replica.Stock.HasChunksFor(p.Known):
+		case now || len(s.replica.Wanted.MissingChunks()) > 1 && s.replica.Wanted.HasChunksFor(p.Known):
 			due = s.clock.Now
 		case due == 0:
 			due = s.clock.Now + tuning.SeekAfter + min(tuning.Gather+s.links.Patience()/2, tuning.SeekAfter)

@@ -9,7 +9,7 @@ import (
 	"keystead.example/keystead/internal/sync/schedule/peer"
 	"keystead.example/keystead/internal/sync/schedule/tuning"
 	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/peering/offers"
+	"keystead.example/keystead/internal/vault/letters"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
@@ -79,7 +79,7 @@ func (sv *serving) encloseBacklog(letter *format.Letter, p *peer.Peer, asker *re
 		room = tuning.NarrowInline
 	}
 	nodes := s.x.EncloseBacklog(letter, s.peers.UrgentActs(peer.InReply, p), p.Known, asker, room)
-	if len(offers.Within(nodes, offers.NodeSize, 2*tuning.NarrowInline)) < len(nodes) {
+	if len(letters.Within(nodes, letters.NodeSize, 2*tuning.NarrowInline)) < len(nodes) {
 		p.EnclosedLast = nodes[len(nodes)-1].Ref
 		p.EnclosedAt, p.EnclosedWith = s.clock.Now, s.replica.Statement().Counter
 	}

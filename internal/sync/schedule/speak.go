@@ -65,7 +65,7 @@ func (sp *speaker) takeNews() {
 			s.peers.WaitsForNews(p)
 		}
 		// A request for its edition changes nothing that is held here, so nothing else would have it deposited.
-		asks := p.Presence != peer.Here && s.replica.Stock.AwaitsEditionOf(p.Known)
+		asks := p.Presence != peer.Here && s.replica.Wanted.AwaitsEditionOf(p.Known)
 		if asks && !p.AskedEdition {
 			s.peers.WaitsForNews(p)
 		}

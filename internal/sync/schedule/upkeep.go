@@ -6,8 +6,8 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/schedule/link"
 	"keystead.example/keystead/internal/sync/schedule/tuning"
-	"keystead.example/keystead/internal/vault/members/membership"
-	"keystead.example/keystead/internal/vault/peering/peers"
+	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/peers"
 )
 
 const removed = membership.Removed
@@ -50,7 +50,7 @@ func (s *Scheduler) doUpkeep() {
 	}
 	if s.clock.Passed(s.checkpointAt) {
 		s.checkpointAt = 0
-		s.replica.Aside.BeginCheckpoint()
+		s.replica.Background.BeginCheckpoint()
 	}
 }
 
@@ -80,14 +80,14 @@ func (s *Scheduler) watchRot() {
 // watchAside follows the work that a large vault sets aside. A snapshot is offered only once that has checked it.
 func (s *Scheduler) watchAside() {
 	was := s.wasAside
-	if s.wasAside = s.replica.Aside.Busy(); was && !s.wasAside {
+	if s.wasAside = s.replica.Background.Busy(); was && !s.wasAside {
 		s.links.ReviewBoxes(0)
 	}
 }
 
 // watchRoom asks for attachments again once there is room for them.
 func (s *Scheduler) watchRoom() {
-	lacked, lacks := s.roomAt != 0, s.replica.Stock.WaitsForRoom()
+	lacked, lacks := s.roomAt != 0, s.replica.Wanted.WaitsForRoom()
 	if s.roomAt = 0; lacks {
 		s.roomAt = s.clock.Now + tuning.RoomCheck
 	}

@@ -6,7 +6,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 )
 
-// Standing is the stored facts about the device that most packages ask for. Package rollback sets Restored and Copied, and hearing Acked.
+// Standing is the stored facts about the device that most packages ask for. Package peering sets Restored, Copied and Acked.
 // Whatever calls for a checkpoint sets Purge.
 type Standing struct {
 	Head format.Hash `cbor:"1,keyasint"`
@@ -25,7 +25,7 @@ type Standing struct {
 	Purge uint64 `cbor:"11,keyasint,omitempty"`
 	// Looked is when the device last read its mailboxes.
 	Looked int64 `cbor:"33,keyasint,omitempty"`
-	// GivenUp has the chunks that were missing when the owner removed their attachment. Package stock keeps it.
+	// GivenUp has the chunks that were missing when the owner removed their attachment. Package wanted keeps it.
 	GivenUp []format.Hash `cbor:"613,keyasint,omitempty"`
 }
 

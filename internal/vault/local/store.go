@@ -1,12 +1,9 @@
-// Package local is what every part of a replica starts from: which device of which vault this is, the time of the
-// present step, and the revisions and chunks that the device stores. It reads those back, and judges none of them.
 package local
 
 import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/content/chunks"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/txn"
@@ -23,7 +20,7 @@ type Store struct {
 	Wall int64
 
 	Tx     *txn.Tx
-	Chunks *chunks.Set
+	Chunks *ChunkSet
 	// Graph is replaced when history is erased.
 	Graph *history.Graph
 	// Changes rises whenever what the device holds changes.
@@ -42,7 +39,7 @@ type Store struct {
 // New returns a Store that has read nothing from its disk yet.
 func New(disk kv.Disk) *Store {
 	tx := txn.New(disk)
-	return &Store{Tx: tx, Chunks: chunks.NewSet(tx), Graph: history.New(nil), keys: map[format.DeviceID]editKey{}, Locked: true, Standing: new(Standing)}
+	return &Store{Tx: tx, Chunks: NewChunkSet(tx), Graph: history.New(nil), keys: map[format.DeviceID]editKey{}, Locked: true, Standing: new(Standing)}
 }
 
 func (st *Store) Recent(wall int64) bool { return wall <= st.Wall && st.Since(wall) < 10*time.Minute }

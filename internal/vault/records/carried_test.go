@@ -12,8 +12,6 @@ import (
 	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/records/recordstest"
 	"keystead.example/keystead/internal/vault/records/transfer"
-	"keystead.example/keystead/internal/vault/records/undo"
-	"keystead.example/keystead/internal/vault/records/unpurge"
 )
 
 // outsideTrash describes the records outside the trash.
@@ -100,11 +98,11 @@ func TestAPurgedHistoryComesBackOnceAndSoDoesItsRecord(t *testing.T) {
 	a, _ := recordstest.Pair(t)
 	bringBack := func() (to []string) {
 		a.Compact()
-		v := unpurge.Search(a.State)
+		v := transfer.SearchPurged(a.State)
 		for _, b := range a.Batches {
 			v.AddEdit(b)
 		}
-		draft, done, err := v.Unpurge(a.Now, a.Random, unpurge.Unpurging{Holds: recordstest.StoresAll})
+		draft, done, err := v.Unpurge(a.Now, a.Random, transfer.Unpurging{Holds: recordstest.StoresAll})
 		a.Save(draft, err)
 		for _, r := range done {
 			to = append(to, r.To)
@@ -138,7 +136,7 @@ func TestHousekeepingIsNoCreationAndIsNotUndone(t *testing.T) {
 		d.Compact()
 		d.Want("site", "username", "me", "password", "first")
 		recordstest.Equal(t, "action", d.Log(0)[0].Action, "copy")
-		_, err := undo.Undo(d.State, d.Now, d.Random, d.Origins("site")[0].Rev.String())
+		_, err := edit.Undo(d.State, d.Now, d.Random, d.Origins("site")[0].Rev.String())
 		recordstest.Equal(t, "refused", errors.Is(err, records.ErrInvalid), true)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/records/copying"
 	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/records/recordstest"
 )
@@ -18,7 +17,7 @@ func TestAChangeAppliesOnceAnyOfItsHeldRevisionsDoes(t *testing.T) {
 	for i := range 4 {
 		heir := recordstest.NewDevice(t, byte(3+i))
 		heir.Receive(a.Batches...)
-		heir.HandOver(copying.How{}, late)
+		heir.HandOver(edit.HowToCopy{}, late)
 		batches = append(batches, heir.Batches[1])
 	}
 	for i := range batches[1:] {

@@ -9,11 +9,9 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/codec"
-	"keystead.example/keystead/internal/vault/records/copying"
 	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/records/recordstest"
 	"keystead.example/keystead/internal/vault/records/transfer"
-	"keystead.example/keystead/internal/vault/records/undo"
 )
 
 // busy returns a device whose history has every kind of write.
@@ -58,7 +56,7 @@ func exercise(t *testing.T, s *records.State) {
 		_, _ = edit.Discard(s, 0, d.Random, value.ID)
 	}
 	for _, entry := range s.Log(0) {
-		_, _ = undo.Undo(s, 0, d.Random, entry.Origin.Rev.String())
+		_, _ = edit.Undo(s, 0, d.Random, entry.Origin.Rev.String())
 	}
 	_, _, _ = transfer.Import(s, 0, d.Random, transfer.Export(s))
 }
@@ -83,7 +81,7 @@ func FuzzBody(f *testing.F) {
 }
 
 func carried(s *records.State, remnant records.Batch) (out []records.Batch) {
-	for _, b := range recordstest.Copies(s, copying.How{}, remnant).Bodies {
+	for _, b := range recordstest.Copies(s, edit.HowToCopy{}, remnant).Bodies {
 		out = append(out, records.Batch{Body: b.Data})
 	}
 	return out
@@ -97,7 +95,7 @@ func FuzzSnapshot(f *testing.F) {
 	a, b := recordstest.NewDevice(f, 1), recordstest.NewDevice(f, 2)
 	b.Set("mail", "password", "first")
 	b.Set("mail", "password", "second")
-	a.HandOver(copying.How{}, b.Bare()...)
+	a.HandOver(edit.HowToCopy{}, b.Bare()...)
 	withTombstones, _ := a.Snapshot()
 	f.Add(withTombstones)
 	f.Fuzz(func(t *testing.T, data []byte) {

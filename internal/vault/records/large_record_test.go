@@ -7,7 +7,6 @@ import (
 
 	"keystead.example/keystead/internal/vault/records/recordstest"
 	"keystead.example/keystead/internal/vault/records/transfer"
-	"keystead.example/keystead/internal/vault/records/unpurge"
 )
 
 func TestTheFirstBodiesOfALargeRecordShowNoOldPassword(t *testing.T) {
@@ -44,11 +43,11 @@ func TestTheFirstBodiesOfALargeRecordThatComesBackShowNoOldPassword(t *testing.T
 		d.Set("bank", "password", fmt.Sprint(i, strings.Repeat("-", 100<<10)))
 	}
 	d.Purge("bank")
-	v, n := unpurge.Search(d.State), len(d.Batches)
+	v, n := transfer.SearchPurged(d.State), len(d.Batches)
 	for _, b := range d.Batches {
 		v.AddEdit(b)
 	}
-	draft, _, err := v.Unpurge(d.Now, d.Random, unpurge.Unpurging{Holds: recordstest.StoresAll})
+	draft, _, err := v.Unpurge(d.Now, d.Random, transfer.Unpurging{Holds: recordstest.StoresAll})
 	d.Save(draft, err)
 	recordstest.Equal(t, "it takes several bodies", len(draft.Bodies) > 1, true)
 	for ; n < len(d.Batches); n++ {

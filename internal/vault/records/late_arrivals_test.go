@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/records/copying"
+	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/records/recordstest"
 )
 
@@ -18,7 +18,7 @@ func TestACopyOfAGivenUpEditIsMerged(t *testing.T) {
 	b.Set("mail", "password", "only here")
 	original := b.Batches[len(b.Batches)-1]
 	without := givingUp(t, b.Batches, b.ID, a.State)
-	a.HandOver(copying.How{}, original)
+	a.HandOver(edit.HowToCopy{}, original)
 	copied := a.Batches[len(a.Batches)-1]
 	copied.Original = recordstest.RefOf(original.Origin)
 	recordstest.Equal(t, "values", recordstest.LiveValues(recordstest.Load(t, []records.Batch{copied}, without)), recordstest.LiveValues(b.State))

@@ -10,11 +10,9 @@ import (
 
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/codec"
-	"keystead.example/keystead/internal/vault/records/copying"
 	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/records/recordstest"
 	"keystead.example/keystead/internal/vault/records/transfer"
-	"keystead.example/keystead/internal/vault/records/undo"
 )
 
 func TestChangesToDifferentPartsAllSurvive(t *testing.T) {
@@ -245,16 +243,16 @@ func TestHeldCopiesAndTheirCopiesNeverApply(t *testing.T) {
 		a, b := recordstest.Pair(t)
 		b.Set("site", "password", "stray")
 		if heldBefore {
-			first, _ := copying.Copy(a.State, b.Batches[len(b.Batches)-1].Body, copying.How{Hold: true})
-			a.Save(recordstest.Copies(a.State, copying.How{}, records.Batch{Body: first.Bodies[0].Data}), nil)
+			first, _ := edit.Copy(a.State, b.Batches[len(b.Batches)-1].Body, edit.HowToCopy{Hold: true})
+			a.Save(recordstest.Copies(a.State, edit.HowToCopy{}, records.Batch{Body: first.Bodies[0].Data}), nil)
 		} else {
-			a.Save(recordstest.Copies(a.State, copying.How{Hold: true}, b.Batches...), nil)
+			a.Save(recordstest.Copies(a.State, edit.HowToCopy{Hold: true}, b.Batches...), nil)
 		}
 		base := recordstest.Checkpoint(t, a.Batches)
 		base.Lifted = recordstest.Everything
 		a.State = recordstest.Load(t, nil, base)
 		a.Want("site", "username", "me", "password", "first")
-		recordstest.Equal(t, "bodies a second time", len(recordstest.Copies(a.State, copying.How{Hold: true}, b.Batches...).Bodies), 0)
+		recordstest.Equal(t, "bodies a second time", len(recordstest.Copies(a.State, edit.HowToCopy{Hold: true}, b.Batches...).Bodies), 0)
 		a.Choose(a.Held()...)
 		a.Want("site", "username", "me", "password", "stray")
 		a.WantCounts(1, 0, 0)
@@ -323,7 +321,7 @@ func TestBadInputIsRefused(t *testing.T) {
 			recordstest.Second(edit.Detach(a.State, a.Now, a.Random, "site", "f")),
 			recordstest.Second(edit.Purge(a.State, a.Now, a.Random, "site", "none")),
 			recordstest.Second(edit.Choose(a.State, a.Now, a.Random, "")),
-			recordstest.Second(undo.Undo(a.State, a.Now, a.Random, "no such edit")),
+			recordstest.Second(edit.Undo(a.State, a.Now, a.Random, "no such edit")),
 		},
 	} {
 		for i, err := range errs {

@@ -7,8 +7,8 @@ import (
 
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/codec"
+	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/records/recordstest"
-	"keystead.example/keystead/internal/vault/records/undo"
 )
 
 // inUse describes the records outside the trash: the path that each claims, whether it has it, and its values.
@@ -30,10 +30,10 @@ func inUse(all map[string]recordstest.Sight, nameless ...string) (records []stri
 }
 
 // undo returns the edit that it made, or "" and whether it had a reason to make none.
-func (m *model) undo(o *owner, edits ...string) (edit string, excused bool) {
+func (m *model) undo(o *owner, edits ...string) (id string, excused bool) {
 	m.say("  undoes %d edits, from %v", len(edits), recordstest.Look(o.State))
 	before := recordstest.CurrentValues(o.State)
-	draft, err := undo.Undo(o.State, o.Now, o.Random, edits...)
+	draft, err := edit.Undo(o.State, o.Now, o.Random, edits...)
 	if err != nil && strings.Contains(err.Error(), "nothing was changed") {
 		if !m.settled {
 			m.Fatalf("with nothing accepted, it is refused: %v", err)
@@ -43,18 +43,18 @@ func (m *model) undo(o *owner, edits ...string) (edit string, excused bool) {
 	if errors.Is(err, records.ErrNotFound) && (o.bases != nil || o.Purges() != nil) {
 		return "", true // The earlier value may be forgotten or purged.
 	}
-	if edit = m.do(o, "", nil, draft, err); edit != "" {
+	if id = m.do(o, "", nil, draft, err); id != "" {
 		after := recordstest.CurrentValues(o.State)
-		made := m.writes[edit]
+		made := m.writes[id]
 		for value := range before {
 			// It may write a value again, in place of what that had replaced.
 			if made.replaced = append(made.replaced, m.writes[value].replaced...); !after[value] {
 				made.replaced = append(made.replaced, value)
 			}
 		}
-		m.writes[edit] = made
+		m.writes[id] = made
 	}
-	return edit, err != nil && strings.Contains(err.Error(), "a purge cannot")
+	return id, err != nil && strings.Contains(err.Error(), "a purge cannot")
 }
 
 // editAndUndo requires that an undo which follows its edits at once gives back all that was in use.

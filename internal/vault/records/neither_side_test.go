@@ -12,7 +12,6 @@ import (
 	"keystead.example/keystead/internal/testrun/property"
 	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/records/recordstest"
-	"keystead.example/keystead/internal/vault/records/undo"
 	"keystead.example/keystead/internal/vault/site"
 )
 
@@ -58,7 +57,7 @@ func TestRemovingTwoSitesAddressesGivesAFurtherOneNothing(t *testing.T) {
 	a, _ := saveAndMeet(t, []string{"a url=bank.test password=one pin=1", "b url=forum.test password=two url2=cdn.test"})
 	a.Save(edit.Put(a.State, a.Now, a.Random, edit.Change{Path: "login", Unset: []string{"url"}}))
 	recordstest.Equal(t, "once removed", offered(a, "cdn.test"), "")
-	a.Save(undo.Undo(a.State, a.Now, a.Random, a.LastEdit()))
+	a.Save(edit.Undo(a.State, a.Now, a.Random, a.LastEdit()))
 	recordstest.Equal(t, "the bank, once undone", offered(a, "bank.test"), "1 one")
 	recordstest.Equal(t, "the forum's other host, once undone", offered(a, "cdn.test"), "two")
 }

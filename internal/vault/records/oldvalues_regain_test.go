@@ -8,7 +8,6 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/records/copying"
 	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/records/recordstest"
 )
@@ -78,10 +77,10 @@ func TestRegainingFillsInAnEditThatWasGivenUp(t *testing.T) {
 
 			third := recordstest.NewDevice(t, 3)
 			third.Receive(before...)
-			if third.HandOver(copying.How{}, fromA...); purged {
+			if third.HandOver(edit.HowToCopy{}, fromA...); purged {
 				third.Purge("site")
 			}
-			third.HandOver(copying.How{}, fromB...)
+			third.HandOver(edit.HowToCopy{}, fromB...)
 			f := forgetful{t: t}
 			f.receive(third.Batches...)
 			f.forget() // with no mark of the purge

@@ -12,7 +12,6 @@ import (
 	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/records/recordstest"
 	"keystead.example/keystead/internal/vault/records/transfer"
-	"keystead.example/keystead/internal/vault/records/unpurge"
 )
 
 func TestASnapshotKeepsEveryOldValue(t *testing.T) {
@@ -202,13 +201,13 @@ func TestOldValuesThatASnapshotLeftOutComeBackOnce(t *testing.T) {
 	a, _ := recordstest.Pair(t)
 	a.Set("site", "password", "in force")
 	a.Set("site", "password", "rejected")
-	bringBack := func(snapshot []byte, later []records.Batch) (*records.State, records.Draft, []unpurge.Unpurged) {
+	bringBack := func(snapshot []byte, later []records.Batch) (*records.State, records.Draft, []transfer.Unpurged) {
 		s := recordstest.Load(t, later, records.Base{Snapshot: snapshot})
-		v := unpurge.Search(s)
+		v := transfer.SearchPurged(s)
 		for _, b := range slices.Concat(a.Batches, later) {
 			v.AddEdit(b)
 		}
-		draft, done, err := v.Unpurge(a.Now, a.Random, unpurge.Unpurging{Holds: recordstest.StoresAll})
+		draft, done, err := v.Unpurge(a.Now, a.Random, transfer.Unpurging{Holds: recordstest.StoresAll})
 		recordstest.Equal(t, "error", err, nil)
 		return s, draft, done
 	}
@@ -218,7 +217,7 @@ func TestOldValuesThatASnapshotLeftOutComeBackOnce(t *testing.T) {
 
 	pieces, _ := a.PiecesWithoutOldValues()
 	s, draft, done := bringBack(slices.Concat(pieces...), nil)
-	recordstest.Equal(t, "records", done, []unpurge.Unpurged{{Path: "site", To: "site (last seen)", Unsure: true}})
+	recordstest.Equal(t, "records", done, []transfer.Unpurged{{Path: "site", To: "site (last seen)", Unsure: true}})
 	n := len(a.Batches)
 	a.State = s
 	a.Save(draft, nil)

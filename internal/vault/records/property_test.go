@@ -12,9 +12,7 @@ import (
 	"keystead.example/keystead/internal/testrun/property"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/codec"
-	"keystead.example/keystead/internal/vault/records/copying"
 	"keystead.example/keystead/internal/vault/records/edit"
-	"keystead.example/keystead/internal/vault/records/moving"
 	"keystead.example/keystead/internal/vault/records/recordstest"
 	"keystead.example/keystead/internal/vault/records/transfer"
 )
@@ -112,14 +110,14 @@ func TestCopiesBringBackWhatACheckpointMissed(t *testing.T) {
 		a, b := recordstest.NewDevice(t, 7), recordstest.NewDevice(t, 8)
 		for _, d := range []*recordstest.Device{a, b} {
 			d.State = recordstest.Load(t, nil, base)
-			d.Save(recordstest.Copies(d.State, copying.How{}, remnants...), nil)
+			d.Save(recordstest.Copies(d.State, edit.HowToCopy{}, remnants...), nil)
 			recordstest.Equal(t, "records", recordstest.Present(t, d.State).Records, recordstest.Present(t, recordstest.Load(t, w.All)).Records)
 		}
 		// The second copy arrives after the first has been replaced and compacted away.
 		a.Save(edit.Purge(a.State, a.Now, a.Random, recordstest.Paths(a.List(true))...))
 		later := recordstest.Checkpoint(t, a.Batches, base)
 		recordstest.Equal(t, "revived", recordstest.Paths(recordstest.Load(t, b.Batches, later).List(true)), []string(nil))
-		recordstest.Equal(t, "bodies reissued again", len(recordstest.Copies(recordstest.Load(t, nil, later), copying.How{}, remnants...).Bodies), 0)
+		recordstest.Equal(t, "bodies reissued again", len(recordstest.Copies(recordstest.Load(t, nil, later), edit.HowToCopy{}, remnants...).Bodies), 0)
 	})
 }
 
@@ -185,7 +183,7 @@ func TestAMoveChangesNothingThatTheOwnerSees(t *testing.T) {
 		second.Vault = format.Hash{2}
 		third := recordstest.Moved(t, 21, second)
 		recordstest.TellsTheSame(t, "after a second move", third.State, old)
-		recordstest.Equal(t, "brought from two moves behind", []any{moving.CameFrom(third.State, format.Hash{1}), third.Bring(recordstest.Former(old))}, []any{true, 0})
+		recordstest.Equal(t, "brought from two moves behind", []any{transfer.CameFrom(third.State, format.Hash{1}), third.Bring(recordstest.Former(old))}, []any{true, 0})
 	})
 }
 

@@ -8,7 +8,7 @@ import (
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/records/recordstest"
-	"keystead.example/keystead/internal/vault/records/unpurge"
+	"keystead.example/keystead/internal/vault/records/transfer"
 )
 
 // lackingTheStart returns a device that has only the last edit of a record, and the three before it, which it has given up.
@@ -75,12 +75,14 @@ func TestThePaperKeyFindsWhatAPurgeEndedUnseen(t *testing.T) {
 	owner.Purge("bank")
 	owner.TakeBack(givenUp...)
 	owner.WantCounts(0, 0, 0)
-	v := unpurge.Search(owner.State)
+	v := transfer.SearchPurged(owner.State)
 	for _, b := range slices.Concat(givenUp, owner.Batches) {
 		v.AddEdit(b)
 	}
-	draft, done, err := v.Unpurge(owner.Now, owner.Random, unpurge.Unpurging{Holds: recordstest.StoresAll})
+	draft, done, err := v.Unpurge(owner.Now, owner.Random, transfer.Unpurging{Holds: recordstest.StoresAll})
 	owner.Save(draft, err)
-	hasIt := func(u unpurge.Unpurged) bool { return recordstest.Must(owner.Get(u.To)).Fields["password"] == "secret" }
+	hasIt := func(u transfer.Unpurged) bool {
+		return recordstest.Must(owner.Get(u.To)).Fields["password"] == "secret"
+	}
 	recordstest.Equal(t, "the password is back", slices.ContainsFunc(done, hasIt), true)
 }

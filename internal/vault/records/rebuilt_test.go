@@ -11,12 +11,9 @@ import (
 
 	"keystead.example/keystead/internal/testrun/property"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/records/copying"
 	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/records/recordstest"
 	"keystead.example/keystead/internal/vault/records/transfer"
-	"keystead.example/keystead/internal/vault/records/undo"
-	"keystead.example/keystead/internal/vault/records/unpurge"
 	"keystead.example/keystead/internal/vault/site"
 )
 
@@ -63,11 +60,11 @@ var meetings = map[string]func(t *rapid.T, a, b *recordstest.Device) *recordstes
 		return a
 	},
 	"hand-over": func(_ *rapid.T, a, b *recordstest.Device) *recordstest.Device {
-		a.HandOver(copying.How{}, b.Batches...)
+		a.HandOver(edit.HowToCopy{}, b.Batches...)
 		return a
 	},
 	"held hand-over": func(_ *rapid.T, a, b *recordstest.Device) *recordstest.Device {
-		a.HandOver(copying.How{Hold: true}, b.Batches...)
+		a.HandOver(edit.HowToCopy{Hold: true}, b.Batches...)
 		a.AcceptAllHeld()
 		return a
 	},
@@ -87,7 +84,7 @@ var rebuilds = map[string]func(t *rapid.T, d *recordstest.Device, name byte) *re
 	},
 	"settle and undo": func(t *rapid.T, d *recordstest.Device, _ byte) *recordstest.Device {
 		if settleAddress(t, d) {
-			d.Save(undo.Undo(d.State, d.Now, d.Random, d.LastEdit()))
+			d.Save(edit.Undo(d.State, d.Now, d.Random, d.LastEdit()))
 		}
 		return d
 	},
@@ -95,7 +92,7 @@ var rebuilds = map[string]func(t *rapid.T, d *recordstest.Device, name byte) *re
 		field := rapid.SampledFrom([]string{"password", "totp"}).Draw(t, "field")
 		if recordstest.Must(d.Get("login")).Fields[field] != "" {
 			d.Save(edit.Put(d.State, d.Now, d.Random, edit.Change{Path: "login", Unset: []string{field}}))
-			d.Save(undo.Undo(d.State, d.Now, d.Random, d.LastEdit()))
+			d.Save(edit.Undo(d.State, d.Now, d.Random, d.LastEdit()))
 		}
 		return d
 	},
@@ -133,11 +130,11 @@ var rebuilds = map[string]func(t *rapid.T, d *recordstest.Device, name byte) *re
 	},
 	"unpurge": func(_ *rapid.T, d *recordstest.Device, _ byte) *recordstest.Device {
 		d.Purge("login")
-		v := unpurge.Search(d.State)
+		v := transfer.SearchPurged(d.State)
 		for _, b := range d.Batches {
 			v.AddEdit(b)
 		}
-		draft, _, err := v.Unpurge(d.Now, d.Random, unpurge.Unpurging{Holds: recordstest.StoresAll})
+		draft, _, err := v.Unpurge(d.Now, d.Random, transfer.Unpurging{Holds: recordstest.StoresAll})
 		d.Save(draft, err)
 		return d
 	},

@@ -8,7 +8,6 @@ import (
 
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/codec"
-	"keystead.example/keystead/internal/vault/records/copying"
 	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/records/recordstest"
 	"keystead.example/keystead/internal/vault/records/transfer"
@@ -122,12 +121,12 @@ func TestAcceptingAHeldPasswordKeepsTheOneBefore(t *testing.T) {
 			return next
 		},
 		"hand-over": func(laptop, phone *recordstest.Device) *recordstest.Device {
-			laptop.HandOver(copying.How{Hold: true}, phone.Batches...)
+			laptop.HandOver(edit.HowToCopy{Hold: true}, phone.Batches...)
 			return laptop
 		},
 		"hand-over from a snapshot": func(laptop, phone *recordstest.Device) *recordstest.Device {
 			phone.Compact()
-			laptop.HandOver(copying.How{Hold: true}, phone.BareWithPast()...)
+			laptop.HandOver(edit.HowToCopy{Hold: true}, phone.BareWithPast()...)
 			return laptop
 		},
 	} {
@@ -150,7 +149,7 @@ func TestAcceptingAHeldPasswordKeepsTheOneBefore(t *testing.T) {
 // repeatPurges saves, as held, the purges that a folder shows.
 func repeatPurges(d, folder *recordstest.Device, saw func(records.Origin) bool) {
 	folder.Compact()
-	for _, draft := range recordstest.Must(copying.RepeatPurges(d.State, d.Now, d.Random, copying.Folder{State: folder.State, Saw: saw})) {
+	for _, draft := range recordstest.Must(edit.RepeatPurges(d.State, d.Now, d.Random, edit.EarlierFolder{State: folder.State, Saw: saw})) {
 		for _, b := range draft.Bodies {
 			codec.Quarantine(b.Data)
 		}

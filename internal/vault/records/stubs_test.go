@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/records/copying"
+	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/records/recordstest"
 )
 
@@ -62,7 +62,7 @@ func TestAPurgedValueThatIsHandedOverCanBeAccepted(t *testing.T) {
 	a, b := recordstest.Pair(t)
 	a.Purge("site")
 	a.Compact()
-	a.Save(recordstest.Copies(a.State, copying.How{Hold: true}, b.Batches...), nil)
+	a.Save(recordstest.Copies(a.State, edit.HowToCopy{Hold: true}, b.Batches...), nil)
 	a.AcceptAllHeld()
 	a.Want("site", "username", "me", "password", "first")
 }

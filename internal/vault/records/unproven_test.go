@@ -9,7 +9,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/records/copying"
+	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/records/recordstest"
 )
 
@@ -46,8 +46,8 @@ func TestOriginalFillsInWhatItsCopyLacked(t *testing.T) {
 	a, b := recordstest.NewDevice(t, 1), recordstest.NewDevice(t, 2)
 	b.Set("mail", "password", "first")
 	b.Set("mail", "password", "late")
-	a.HandOver(copying.How{}, b.Bare()[0])
-	a.HandOver(copying.How{Hold: true}, b.Bare()[1])
+	a.HandOver(edit.HowToCopy{}, b.Bare()[0])
+	a.HandOver(edit.HowToCopy{Hold: true}, b.Bare()[1])
 	f := forgetful{t: t}
 	f.receive(a.Batches...)
 	f.forget()
@@ -59,7 +59,7 @@ func TestOriginalDoesNotReviveWhatWasReplacedInItsCopy(t *testing.T) {
 	a, b := recordstest.NewDevice(t, 1), recordstest.NewDevice(t, 2)
 	b.Set("mail", "password", "first")
 	b.Set("mail", "password", "second")
-	a.HandOver(copying.How{}, b.Bare()...)
+	a.HandOver(edit.HowToCopy{}, b.Bare()...)
 	a.Set("mail", "password", "third")
 	f := forgetful{t: t}
 	f.receive(a.Batches...)
@@ -73,7 +73,7 @@ func TestPurgedCopyLeavesNothingOfItsLateAncestors(t *testing.T) {
 	for _, value := range []string{"secret1", "secret2", "secret3"} {
 		b.Set("mail", "password", value)
 	}
-	a.HandOver(copying.How{}, b.Bare()...)
+	a.HandOver(edit.HowToCopy{}, b.Bare()...)
 	a.Purge("mail")
 	f := forgetful{t: t}
 	f.receive(a.Batches...)
@@ -95,7 +95,7 @@ func TestCheckpointsDoNotChangeWhatCopiesAmountTo(t *testing.T) {
 		}
 		b.Compact()
 		for _, bare := range b.Bare() {
-			a.HandOver(copying.How{Hold: random.IntN(2) == 0}, bare)
+			a.HandOver(edit.HowToCopy{Hold: random.IntN(2) == 0}, bare)
 		}
 		f, originals := forgetful{t: t}, b.Batches
 		var apart []records.Base // checkpoints that another device wrote meanwhile
@@ -128,7 +128,7 @@ func TestPurgeLeavesNoUnprovenBehind(t *testing.T) {
 	a, b := recordstest.NewDevice(t, 1), recordstest.NewDevice(t, 2)
 	b.Set("mail", "password", "first")
 	b.Set("mail", "password", "second")
-	a.HandOver(copying.How{}, b.Bare()...)
+	a.HandOver(edit.HowToCopy{}, b.Bare()...)
 	a.Purge("mail")
 	wantOnlyStubs(t, a)
 }
@@ -148,7 +148,7 @@ func TestCheckpointsDoNotChangeWhatLiftedCopiesAmountTo(t *testing.T) {
 			b.Compact()
 			brought = [][]records.Batch{b.Bare(), b.BareWithPast()}[seed%2]
 		}
-		heir.HandOver(copying.How{Hold: random.IntN(4) == 0}, brought...)
+		heir.HandOver(edit.HowToCopy{Hold: random.IntN(4) == 0}, brought...)
 		a.Receive(heir.Batches...)
 		originalsComeLast := random.IntN(2) == 0
 		if !originalsComeLast {

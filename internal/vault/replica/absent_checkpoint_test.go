@@ -5,7 +5,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/local"
-	"keystead.example/keystead/internal/vault/peering/peers"
+	"keystead.example/keystead/internal/vault/peers"
 )
 
 // checkpointsAfterAWeek requires that a device puts a checkpoint off for a silent peer, and writes it on the eighth day.
@@ -14,7 +14,7 @@ func (f *folder) checkpointsAfterAWeek() {
 	writes := func() bool {
 		f.Replica.state.Looked = f.local.Wall
 		f.state()
-		f.aside.WriteCheckpoint()
+		f.background.WriteCheckpoint()
 		return len(f.checkpoints.All()) > 0
 	}
 	if f.wait(peers.CheckpointGrace - local.Day); writes() {

@@ -35,7 +35,7 @@ func TestASecondCheckpointKeepsTheAttachmentsOfAnAbsentDevice(t *testing.T) {
 				all[0].TellWithoutChunks(all[1]) // Each says what it lacks.
 				all[1].TellWithoutChunks(all[0])
 				d.RequestUpkeep()
-				d.Aside.WriteCheckpoint()
+				d.Background.WriteCheckpoint()
 				d.Step()
 			}
 			replicatest.Meet(present...)
@@ -52,7 +52,7 @@ func TestASecondCheckpointKeepsTheAttachmentsOfAnAbsentDevice(t *testing.T) {
 	}
 	replicatest.Meet(all...)
 	for _, d := range all {
-		if slices.ContainsFunc(scan, func(h format.Hash) bool { return !d.Stock.HoldsChunk(h) }) {
+		if slices.ContainsFunc(scan, func(h format.Hash) bool { return !d.Wanted.HoldsChunk(h) }) {
 			t.Errorf("%s lacks an attachment", d.Self().Name)
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/old/legacy"
-	"keystead.example/keystead/internal/vault/peering/peers"
+	"keystead.example/keystead/internal/vault/peers"
 )
 
 // To a device that has been off for a week, every peer looks absent.

@@ -41,7 +41,7 @@ func leaveAttachmentUnsent(t *testing.T, timeout bool) {
 		for _, d := range present {
 			replicatest.Meet(present...)
 			d.RequestUpkeep()
-			d.Aside.WriteCheckpoint()
+			d.Background.WriteCheckpoint()
 			d.Step()
 		}
 		replicatest.Meet(present...)
@@ -61,12 +61,12 @@ func leaveAttachmentUnsent(t *testing.T, timeout bool) {
 		sendEditsOnly(laptop)
 		laptop.Tell(phone)
 	}
-	if slices.ContainsFunc(scan, laptop.Stock.HoldsChunk) || phone.Acks.LocalOnly() == 0 {
+	if slices.ContainsFunc(scan, laptop.Wanted.HoldsChunk) || phone.Acks.LocalOnly() == 0 {
 		t.Fatal("the phone takes its attachment for synced")
 	}
 	replicatest.Meet(all...)
 	for _, d := range all {
-		if d.ExpectQuiet(); slices.ContainsFunc(scan, func(h format.Hash) bool { return !d.Stock.HoldsChunk(h) }) {
+		if d.ExpectQuiet(); slices.ContainsFunc(scan, func(h format.Hash) bool { return !d.Wanted.HoldsChunk(h) }) {
 			t.Errorf("%s lacks the attachment", d.Self().Name)
 		}
 		if d.StoresEdits() {

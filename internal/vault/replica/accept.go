@@ -5,10 +5,10 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/compaction/checkpoint"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/local"
-	"keystead.example/keystead/internal/vault/reports/status"
+	"keystead.example/keystead/internal/vault/status"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -120,8 +120,8 @@ func (r *Replica) attach(rev *format.Revision, own bool) error {
 	case rev.Kind == format.Edit:
 		r.alarms.NoteBody(n)
 		r.current.HearOfMove(rev)
-		if r.stock.WantAgain(n.Chunks); r.trust.Roster().Get(n.Author).Paired() {
-			r.stock.GiveUp(rev)
+		if r.wanted.WantAgain(n.Chunks); r.trust.Roster().Get(n.Author).Paired() {
+			r.wanted.GiveUp(rev)
 		}
 		r.merge(n, rev.Raw.Body)
 	}

@@ -111,7 +111,7 @@ func TestNoCutReachesUnderAnAgreedCheckpoint(t *testing.T) {
 	phone.Put("bank")
 	phone.Put("junk")
 	phone.Purge("junk")
-	phone.Aside.WriteCheckpoint()
+	phone.Background.WriteCheckpoint()
 	phone.Step()
 	if replicatest.Meet(all...); nas.StoresEdits() {
 		t.Fatal("the nas has not erased")

@@ -6,9 +6,8 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/compaction/attic"
-	"keystead.example/keystead/internal/vault/compaction/erase"
-	"keystead.example/keystead/internal/vault/compaction/final"
+	"keystead.example/keystead/internal/vault/checkpoint"
+	"keystead.example/keystead/internal/vault/erase"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/txn"
 )
@@ -23,7 +22,7 @@ func (r *Replica) DumpSignedWithAtticNotes(visit func(kv.Write) error) error {
 
 // Plaintexts returns all the records' bytes that this device's keys and the paper key open, on its disk and in its attic.
 func (r *Replica) Plaintexts(paper *crypt.Device, files []txn.AtticFile) (all []byte) {
-	contexts := []format.Hash{r.reader.SnapshotContext(), r.final.FloorContext()}
+	contexts := []format.Hash{r.reader.SnapshotContext(), r.horizon.FloorContext()}
 	for _, m := range r.trust.Roster().Members {
 		contexts = append(contexts, r.local.ContentContext("body", m.ID))
 	}
@@ -38,11 +37,11 @@ func (r *Replica) Plaintexts(paper *crypt.Device, files []txn.AtticFile) (all []
 		r.tx.Fail(r.tx.Stored().Scan(t, open))
 	}
 	for _, file := range files {
-		erased, err := attic.Open(r.self.Vault, paper.Author, file.Data)
+		erased, err := checkpoint.OpenAtticFile(r.self.Vault, paper.Author, file.Data)
 		r.tx.Fail(err)
 		for _, w := range erased {
-			if k, ok := bytes.CutPrefix(w.Key, []byte(final.TrimmedKey)); ok {
-				contexts = append(contexts, r.final.TrimmedContext(format.Hash(k)))
+			if k, ok := bytes.CutPrefix(w.Key, []byte(erase.TrimmedKey)); ok {
+				contexts = append(contexts, r.horizon.TrimmedContext(format.Hash(k)))
 			}
 			_ = open(w.Key, w.Value)
 		}
@@ -52,8 +51,8 @@ func (r *Replica) Plaintexts(paper *crypt.Device, files []txn.AtticFile) (all []
 
 // NoteAtticFile gives the store a note of a file, as one from a backup of release 0.4.0.
 func (r *Replica) NoteAtticFile(made time.Time) string {
-	name := made.UTC().Format(attic.AtticTime) + "-0123456789abcdef"
-	r.attic.NoteFile(attic.File{Name: name, Age: r.state.Age})
+	name := made.UTC().Format(checkpoint.AtticTime) + "-0123456789abcdef"
+	r.attic.NoteFile(checkpoint.AtticFile{Name: name, Age: r.state.Age})
 	return name
 }
 

@@ -23,7 +23,7 @@ func eraseChunks(d *replicatest.Device, count int) {
 	d.World.Helper()
 	var chunks []format.Hash
 	for i := range count {
-		chunks = append(chunks, d.Stock.PutChunk(binary.AppendUvarint(nil, uint64(i))))
+		chunks = append(chunks, d.Wanted.PutChunk(binary.AppendUvarint(nil, uint64(i))))
 	}
 	draft := records.Draft{Purges: true}
 	for some := range slices.Chunk(chunks, format.MaxChunksPerEdit) {
@@ -31,7 +31,7 @@ func eraseChunks(d *replicatest.Device, count int) {
 	}
 	_, err := d.Save(draft)
 	d.World.OK(err)
-	d.Aside.WriteCheckpoint()
+	d.Background.WriteCheckpoint()
 	if d.Step(); d.Attic.Lasts() == 0 {
 		d.World.Fatal("nothing was erased")
 	}
@@ -47,7 +47,7 @@ func TestAStoreOpensAfterAnErasureOfAnySize(t *testing.T) {
 		eraseChunks(d[0], count)
 		again := d[0].Reopened()
 		again.Expect("bank")
-		if strays := again.Stock.Strays(); again.Attic.Lasts() == 0 || len(strays) > 0 {
+		if strays := again.Wanted.Strays(); again.Attic.Lasts() == 0 || len(strays) > 0 {
 			t.Errorf("the attic lasts %v, and has let go of %d chunks", again.Attic.Lasts(), len(strays))
 		}
 		v.OK(again.DumpSigned(func(w kv.Write) error {

@@ -40,7 +40,7 @@ func TestBackupNamesItsSignerAndNobodyElse(t *testing.T) {
 
 func TestBackupSignatureCoversTheValuesAndTheTime(t *testing.T) {
 	v, d := replicatest.NewVault(t, 1)
-	d[0].Stock.PutChunk([]byte("part of an attachment"))
+	d[0].Wanted.PutChunk([]byte("part of an attachment"))
 	d[0].Step()
 	// The time follows the two bytes that open the signature's array and its number.
 	for table, at := range map[kv.Table]int{kv.Chunks: 0, kv.Meta: 9} {

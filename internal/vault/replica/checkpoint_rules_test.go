@@ -8,18 +8,18 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/compaction/summary"
-	"keystead.example/keystead/internal/vault/content/replay"
-	"keystead.example/keystead/internal/vault/peering/peers"
+	"keystead.example/keystead/internal/vault/compaction"
+	"keystead.example/keystead/internal/vault/content"
+	"keystead.example/keystead/internal/vault/findings"
+	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/records/codec"
 	"keystead.example/keystead/internal/vault/records/edit"
-	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 // signCheckpoint signs a true checkpoint, after alter has had its way with the header.
 func (f *folder) signCheckpoint(alter func(*format.Header)) *format.Revision {
 	state := f.state()
-	h, chunks := f.summaries.DraftCheckpoint(&summary.Scope{Frontier: f.local.Graph.Frontier(), Result: replay.Result{State: state, Old: f.current.OldMerged()}})
+	h, chunks := f.summaries.DraftCheckpoint(&compaction.Scope{Frontier: f.local.Graph.Frontier(), Replayed: content.Replayed{State: state, Old: f.current.OldMerged()}})
 	for id, data := range chunks {
 		f.checkpoints.StoreChunk(id, data)
 	}
@@ -91,7 +91,7 @@ func TestNothingIsErasedOnTheWordOfAPeerThatHasMoreActs(t *testing.T) {
 
 func (f *folder) attachFile(path string) {
 	f.set(path, "kept")
-	file, err := codec.Seal(strings.NewReader("contents"), f.cfg.Rand, func(chunk []byte) error { f.stock.PutChunk(chunk); return nil })
+	file, err := codec.Seal(strings.NewReader("contents"), f.cfg.Rand, func(chunk []byte) error { f.wanted.PutChunk(chunk); return nil })
 	f.ok(err)
 	draft, err := edit.Attach(f.state(), f.local.Wall, f.cfg.Rand, path, "scan", file)
 	f.ok(err)
@@ -102,7 +102,7 @@ func (f *folder) attachFile(path string) {
 // The step that crosses a gap goes on to read the spine, while its transaction is on its way to the disk.
 func TestWhatIsCommittedCanBeReadBeforeItIsWritten(t *testing.T) {
 	laptop := firstFolder(t)
-	h := laptop.stock.PutChunk([]byte("spine"))
+	h := laptop.wanted.PutChunk([]byte("spine"))
 	_, err := laptop.Commit(true)
 	laptop.ok(err)
 	if data, err := laptop.Readback.Chunk(h); string(data) != "spine" {

@@ -5,7 +5,7 @@ import (
 	"errors"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/peering/mail"
+	"keystead.example/keystead/internal/vault/mail"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -22,11 +22,11 @@ func (r *Replica) takeChunks(m *Mail) {
 			continue
 		}
 		h := sha256.Sum256(data)
-		if r.chunks.Misses(h) && len(data) <= format.MaxChunk && r.stock.TakeRoom(h, len(data)) {
+		if r.chunks.Misses(h) && len(data) <= format.MaxChunk && r.wanted.TakeRoom(h, len(data)) {
 			if r.checkpoints.StoreChunk(h, data); r.seals.InSeal(h) {
 				r.sealsChanged()
 			}
-			if !r.tx.Has(txn.Checkpoints) && r.stock.InSnapshot(h) {
+			if !r.tx.Has(txn.Checkpoints) && r.wanted.InSnapshot(h) {
 				r.tx.Mark(txn.Checkpoints)
 			}
 			stored = true

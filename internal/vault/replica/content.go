@@ -6,13 +6,12 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/compaction/checkpoint"
-	"keystead.example/keystead/internal/vault/content/chunks"
-	"keystead.example/keystead/internal/vault/content/replay"
+	"keystead.example/keystead/internal/vault/carried"
+	"keystead.example/keystead/internal/vault/checkpoint"
+	"keystead.example/keystead/internal/vault/content"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/recovery/carried"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -40,8 +39,8 @@ func (r *Replica) BeginRecords() (work func(), err error) {
 	case r.state.Joining != nil:
 		err = local.ErrJoining
 	default:
-		if r.aside.FinishChecks(); r.current.State() == nil && r.lineage.StartsFromRot(r.checkpoints.Active()) {
-			err = chunks.ErrRotted // To read it would fail the step, and keep the device from fetching it.
+		if r.background.FinishChecks(); r.current.State() == nil && r.lineage.StartsFromRot(r.checkpoints.Active()) {
+			err = local.ErrRotted // To read it would fail the step, and keep the device from fetching it.
 		} else if r.current.State() == nil {
 			work, err = r.beginRecords()
 		}
@@ -67,7 +66,7 @@ func (r *Replica) beginRecords() (work func(), err error) {
 
 // merge brings the records up to date with a new edit, if they are in memory.
 func (r *Replica) merge(n *history.Node, body []byte) {
-	r.aside.ForgetGlance() // The edit may be a purge.
+	r.background.ForgetGlance() // The edit may be a purge.
 	r.tx.Mark(txn.Records)
 	r.current.DoubtCounts(!r.current.Merged())
 	switch {
@@ -79,7 +78,7 @@ func (r *Replica) merge(n *history.Node, body []byte) {
 	case r.checkpoints.Holes().Digest != nil:
 		r.current.Drop() // What is salvaged depends on the edits that are there.
 	case r.saving != nil:
-		r.current.State().Apply(replay.Batch(n, false, r.saving))
+		r.current.State().Apply(content.BatchOf(n, false, r.saving))
 	default:
 		b, err := r.reader.OpenEdit(n, body, false)
 		if err == nil {
@@ -141,7 +140,7 @@ func (r *Replica) mergeShown(parts []*history.Node, more []carried.Entry) (*reco
 	return whole.State, nil
 }
 
-// ShownDespiteRot stands in for Shown while that fails with chunks.ErrRotted. It lacks the records of the rotted pieces, and is only to be read.
+// ShownDespiteRot stands in for Shown while that fails with local.ErrRotted. It lacks the records of the rotted pieces, and is only to be read.
 func (r *Replica) ShownDespiteRot() (*records.State, error) {
 	return r.current.ShowSound(func() (*records.State, error) {
 		parts, _ := r.unfinished.Hidden()

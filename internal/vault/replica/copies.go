@@ -4,10 +4,10 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/peering/mail"
-	"keystead.example/keystead/internal/vault/recovery/rollback"
-	"keystead.example/keystead/internal/vault/reports/findings"
+	"keystead.example/keystead/internal/vault/mail"
+	"keystead.example/keystead/internal/vault/peering"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -18,7 +18,7 @@ func (r *Replica) TakeFromTwin(m *Mail) bool {
 		return false
 	}
 	foreign := !r.local.Graph.HoldsAll(history.Of(s.Frontier(), r.local.ID))
-	if !foreign && slices.ContainsFunc(r.rollback.Recent(), func(own rollback.Issued) bool { return own.Counter == s.Counter && own.Time == s.Time }) {
+	if !foreign && slices.ContainsFunc(r.rollback.Recent(), func(own peering.Issued) bool { return own.Counter == s.Counter && own.Time == s.Time }) {
 		return false
 	}
 	if !s.SignedBy(r.trust.Self().Identity) {

@@ -21,7 +21,7 @@ func TestAnEditThatWasErasedOnATimeoutIsHeldPastAnExactCut(t *testing.T) {
 		replicatest.Meet(tablet, nas)
 		for _, each := range []*replicatest.Device{tablet, nas} {
 			each.Upkeep(false)
-			each.Aside.WriteCheckpoint()
+			each.Background.WriteCheckpoint()
 			each.Step()
 		}
 	}

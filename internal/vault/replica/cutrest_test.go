@@ -27,7 +27,7 @@ func purgeAndWaitWith(d *replicatest.Device, peer *replicatest.Device) {
 	d.World.Helper()
 	d.Put("junk")
 	d.Purge("junk")
-	d.Aside.WriteCheckpoint()
+	d.Background.WriteCheckpoint()
 	waitWith(d, peer)
 }
 
@@ -190,7 +190,7 @@ func TestAPurgeInsideAPartCallsForNoCheckpointUntilTheRestComes(t *testing.T) {
 	for range 3 {
 		phone.World.Wall += 3600_000
 		phone.ExpectUnder("old/", replicatest.FolderSize, true)
-		phone.Aside.WriteCheckpoint()
+		phone.Background.WriteCheckpoint()
 		phone.Step()
 	}
 	if written := phone.Graph().Top(phone.ID()) - before; written > 0 {
@@ -205,7 +205,7 @@ func tellWithoutRest(d *replicatest.Device, to *replicatest.Device) {
 	d.Letters.Paginate(d.Offers.ActsFor(d.Peer(to)), nil, -1, func(page *format.Letter, _ bool) { d.Send(to, page) })
 	chunks, _ := d.Offers.CheckpointChunksFor(d.Peer(to))
 	for _, h := range append(chunks, to.Offers.WantedChunks()...) {
-		if letter := new(format.Letter); d.Stock.HoldsChunk(h) {
+		if letter := new(format.Letter); d.Wanted.HoldsChunk(h) {
 			d.Readback.EncloseChunk(letter, h)
 			d.Send(to, letter)
 		}

@@ -6,8 +6,8 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/members/keys"
-	"keystead.example/keystead/internal/vault/members/trust"
+	"keystead.example/keystead/internal/vault/keys"
+	"keystead.example/keystead/internal/vault/trust"
 )
 
 // Stores still hold the acts of releases that went by clocks, so tests need to sign such acts.

@@ -35,10 +35,10 @@ func TestAnEarlierReleasesWordNeitherSyncsNorAgrees(t *testing.T) {
 	edit = phone.set("mail", "old")
 	laptop.take(phone)
 	laptop.Replica.state.Purge = 1
-	laptop.aside.WriteCheckpoint()
+	laptop.background.WriteCheckpoint()
 	phone.take(laptop)
 	for _, h := range laptop.checkpoints.All()[0].EssentialChunks() {
-		phone.stock.PutChunk(laptop.local.ReadChunk(h))
+		phone.wanted.PutChunk(laptop.local.ReadChunk(h))
 	}
 	phone.Upkeep(false)
 	phone.greetAsEarlier(laptop)

@@ -6,7 +6,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/serverlist"
-	"keystead.example/keystead/internal/vault/servers/editions"
+	"keystead.example/keystead/internal/vault/servers"
 )
 
 // TakeEdition moves the vault to a later edition of its list, or says why that does not follow.
@@ -14,7 +14,7 @@ func (r *Replica) TakeEdition(list *serverlist.List) error {
 	if err := r.editions.Follow(list); err != nil {
 		return err
 	}
-	r.stock.TakeStock()
+	r.wanted.TakeStock()
 	r.cfg.Observer.RosterChanged(nil)
 	r.advanced()
 	return nil
@@ -24,13 +24,13 @@ func (r *Replica) TakeEdition(list *serverlist.List) error {
 func (r *Replica) AskPeersFor(ids []format.Hash) {
 	if ids != nil {
 		r.editions.Asked(ids)
-		r.stock.WantEditions()
+		r.wanted.WantEditions()
 	}
 }
 
 // takePackedEdition takes an edition that has come in place of a chunk, and reports whether it was one that is wanted.
 func (r *Replica) takePackedEdition(m *Mail, data []byte) bool {
-	wanted := r.stock.AwaitedEditions()
+	wanted := r.wanted.AwaitedEditions()
 	if wanted == nil || m.HadEdition || !serverlist.IsPacked(data) {
 		return false
 	}
@@ -39,7 +39,7 @@ func (r *Replica) takePackedEdition(m *Mail, data []byte) bool {
 	if err != nil {
 		return false
 	}
-	asked := slices.DeleteFunc(editions.EditionIDs(list), func(id format.Hash) bool { return !slices.Contains(wanted, id) })
+	asked := slices.DeleteFunc(servers.EditionIDs(list), func(id format.Hash) bool { return !slices.Contains(wanted, id) })
 	if len(asked) == 0 {
 		return false
 	}
@@ -48,7 +48,7 @@ func (r *Replica) takePackedEdition(m *Mail, data []byte) bool {
 			m.Refuse(err)
 		}
 		r.editions.Refuse(asked)
-		r.stock.TakeStock()
+		r.wanted.TakeStock()
 	}
 	return true
 }

@@ -6,13 +6,13 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/compaction/basis"
-	"keystead.example/keystead/internal/vault/compaction/checkpoint"
+	"keystead.example/keystead/internal/vault/carried"
+	"keystead.example/keystead/internal/vault/checkpoint"
+	"keystead.example/keystead/internal/vault/content"
 	"keystead.example/keystead/internal/vault/old/legacy"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/edit"
-	"keystead.example/keystead/internal/vault/recovery/carried"
-	"keystead.example/keystead/internal/vault/recovery/rejoin"
+	"keystead.example/keystead/internal/vault/recovery"
 )
 
 const (
@@ -23,7 +23,7 @@ const (
 // purgesInferred counts the held purges and deletes for an earlier store whose snapshots were empty.
 func (f *folder) purgesInferred(e *carried.Store) int {
 	store := format.DeviceID{1}
-	h := rejoin.HandOver{Rejoiner: f.rejoiner, PreviousStores: map[format.DeviceID]*carried.Store{store: e}, Brought: map[format.DeviceID]*format.Brought{}}
+	h := recovery.HandOver{Rejoiner: f.rejoiner, PreviousStores: map[format.DeviceID]*carried.Store{store: e}, Brought: map[format.DeviceID]*format.Brought{}}
 	copies, err := h.RepeatPurges(f.state(), h.FolderOf(store), store)
 	f.ok(err)
 	f.ok(f.shareKeys(true))
@@ -96,7 +96,7 @@ func TestASnapshotThatGaveUpEditsShowsOnlyTheOtherPurges(t *testing.T) {
 	givenUp := laptop.set("bank", "given up")
 	laptop.set("mail", "purged")
 	k := laptop.checkpoints.Get(laptop.signCheckpoint(func(h *format.Header) {
-		h.Op.Without, h.Op.Lacks = []format.Ref{givenUp.Ref}, basis.RunsOf([]format.Ref{givenUp.Ref})
+		h.Op.Without, h.Op.Lacks = []format.Ref{givenUp.Ref}, content.RunsOf([]format.Ref{givenUp.Ref})
 	}).Hash)
 	laptop.eraser.EraseTo(k)
 	e := new(carried.Store)
@@ -130,7 +130,7 @@ func TestAnErasedPurgeIsHandedOverFromWhatRelease040Wrote(t *testing.T) {
 			}
 			phone.eraser.EraseTo(phone.checkpoints.Get(phone.signCheckpoint(func(h *format.Header) {
 				if h.Op.Without, h.Op.Lacks = []format.Ref{givenUp.Ref}, nil; c.inHeader {
-					h.Op.Lacks = basis.RunsOf([]format.Ref{givenUp.Ref})
+					h.Op.Lacks = content.RunsOf([]format.Ref{givenUp.Ref})
 				}
 			}).Hash))
 			phone.restart()

@@ -6,7 +6,7 @@ import (
 
 	"keystead.example/keystead/internal/labhook"
 	"keystead.example/keystead/internal/proto/serverlist"
-	"keystead.example/keystead/internal/vault/compaction/agreement"
+	"keystead.example/keystead/internal/vault/agreement"
 	"keystead.example/keystead/internal/vault/kv"
 )
 

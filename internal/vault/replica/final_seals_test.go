@@ -7,10 +7,10 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/compaction/attic"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/old/legacy"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/records/unpurge"
+	"keystead.example/keystead/internal/vault/records/transfer"
 )
 
 // oldSequel signs a draft as the edit of version 1 that follows another.
@@ -36,7 +36,7 @@ func (f *folder) oldCheckpoint(edits []*format.Revision) (*format.Revision, []by
 	last := edits[len(edits)-1]
 	return f.signOld(format.Header{
 		Kind: format.Checkpoint, Author: f.local.ID, Seq: last.Seq + 1, Parents: []format.Ref{last.Ref()},
-		Chunks: []format.Hash{f.stock.PutChunk(chunk)}, Op: &format.Op{Snapshot: 1, Trails: format.Trails{trail}},
+		Chunks: []format.Hash{f.wanted.PutChunk(chunk)}, Op: &format.Op{Snapshot: 1, Trails: format.Trails{trail}},
 	}, nil, f.author.Sign), chunk
 }
 
@@ -74,20 +74,20 @@ func TestALaterSealTakesNothingFinalToTheAttic(t *testing.T) {
 				undoable = []string{"mail"}
 			}
 			k := laptop.checkpoints.Get(laptop.signCheckpoint(unaltered).Hash)
-			if laptop.Lock(); laptop.final.WaitsToTrim(k) != (has == "a new snapshot") {
-				t.Errorf("locked, it waits to erase: %v", laptop.final.WaitsToTrim(k))
+			if laptop.Lock(); laptop.horizon.WaitsToTrim(k) != (has == "a new snapshot") {
+				t.Errorf("locked, it waits to erase: %v", laptop.horizon.WaitsToTrim(k))
 			}
 			if has == "a new snapshot" {
 				laptop.Unlock(laptop.keys.Author)
 			}
-			if laptop.eraser.EraseTo(k); laptop.final.StoresFinalHistory() {
+			if laptop.eraser.EraseTo(k); laptop.horizon.StoresFinalHistory() {
 				t.Fatal("the laptop has not erased")
 			}
 			files := slices.Clone(laptop.tx.Peek().Attic)
 			laptop.restart()
 			laptop.unlock()
 			for _, file := range files {
-				erased, err := attic.Open(laptop.Vault(), paper.Author, file.Data)
+				erased, err := checkpoint.OpenAtticFile(laptop.Vault(), paper.Author, file.Data)
 				laptop.ok(err)
 				for _, w := range erased {
 					if slices.ContainsFunc(final, func(sealed []byte) bool { return bytes.Contains(w.Value, sealed) }) {
@@ -100,7 +100,7 @@ func TestALaterSealTakesNothingFinalToTheAttic(t *testing.T) {
 			}
 			vanished, _, err := laptop.past.Vanished(paper, slices.Values(files))
 			laptop.ok(err)
-			draft, _, err := vanished.Unpurge(laptop.local.Wall, laptop.cfg.Rand, unpurge.Unpurging{})
+			draft, _, err := vanished.Unpurge(laptop.local.Wall, laptop.cfg.Rand, transfer.Unpurging{})
 			laptop.ok(err)
 			_, err = laptop.Save(draft)
 			laptop.ok(err)

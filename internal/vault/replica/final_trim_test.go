@@ -25,7 +25,7 @@ func TestAPeersSnapshotGoesToTheAtticWithoutWhatIsFinal(t *testing.T) {
 				v.Wall += (25 * time.Hour).Milliseconds()
 				for _, d := range some {
 					replicatest.Meet(some...)
-					d.Aside.WriteCheckpoint()
+					d.Background.WriteCheckpoint()
 					d.Step()
 				}
 				replicatest.Meet(some...)
@@ -46,13 +46,13 @@ func TestAPeersSnapshotGoesToTheAtticWithoutWhatIsFinal(t *testing.T) {
 		}
 		meetDaily(3, all...)
 		if locked {
-			if !laptop.Final.StoresFinalHistory() {
+			if !laptop.Horizon.StoresFinalHistory() {
 				t.Error("a locked device says that it has erased what it cannot take apart")
 			}
 			laptop.Unlock(laptop.Keys.Author)
 			meetDaily(1, all...)
 		}
-		if laptop.Final.StoresFinalHistory() {
+		if laptop.Horizon.StoresFinalHistory() {
 			t.Fatal("the laptop has not erased")
 		}
 		if bytes.Contains(laptop.Plaintexts(v.Paper, laptop.AtticFiles), []byte("must be gone")) {
@@ -69,7 +69,7 @@ func TestAPurgeIsUndoneFromATrimmedSnapshot(t *testing.T) {
 	laptop := all[0]
 	purge := func(d *replicatest.Device, path string) {
 		d.Edit(func(s *records.State) (records.Draft, error) { return edit.Purge(s, v.Wall, rand.Reader, path) })
-		d.Aside.WriteCheckpoint()
+		d.Background.WriteCheckpoint()
 		d.Step()
 	}
 	laptop.Put("secret")
@@ -86,7 +86,7 @@ func TestAPurgeIsUndoneFromATrimmedSnapshot(t *testing.T) {
 	}
 	replicatest.Meet(all...)
 	purge(laptop, "later")
-	if replicatest.Meet(all...); laptop.Final.StoresFinalHistory() {
+	if replicatest.Meet(all...); laptop.Horizon.StoresFinalHistory() {
 		t.Fatal("the laptop has not erased")
 	}
 	laptop.ExpectUndoable("later")

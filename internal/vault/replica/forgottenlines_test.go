@@ -31,7 +31,7 @@ func TestAValueThatAnotherReplacedLongAgoStaysReplaced(t *testing.T) {
 func TestAValueThatOnlyErasedEditsHadSeenStaysReplaced(t *testing.T) {
 	t.Parallel()
 	tablet, _ := removeFromADrawerAfter(t, func(_, tablet *replicatest.Device) { tablet.Put("bank") }, func(laptop, _ *replicatest.Device) { laptop.Put("between") },
-		func(laptop, _ *replicatest.Device) { laptop.ReplaceOften("bank"); laptop.Aside.WriteCheckpoint() })
+		func(laptop, _ *replicatest.Device) { laptop.ReplaceOften("bank"); laptop.Background.WriteCheckpoint() })
 	if err := tablet.ConflictError(); err != nil {
 		t.Error(err)
 	}

@@ -8,14 +8,14 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/carried"
 	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
-	"keystead.example/keystead/internal/vault/members/keys"
-	"keystead.example/keystead/internal/vault/peering/peers"
+	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/codec"
 	"keystead.example/keystead/internal/vault/records/edit"
-	"keystead.example/keystead/internal/vault/recovery/carried"
 	"keystead.example/keystead/lab/memdisk"
 )
 

@@ -13,7 +13,7 @@ import (
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/kv"
-	"keystead.example/keystead/internal/vault/records/unpurge"
+	"keystead.example/keystead/internal/vault/records/transfer"
 	"keystead.example/keystead/internal/vault/replica"
 	"keystead.example/keystead/internal/vault/replica/replicatest"
 	"keystead.example/keystead/internal/vault/txn"
@@ -90,7 +90,7 @@ func FuzzAttic(f *testing.F) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			if _, found, err := vanished.Unpurge(0, rand.Reader, unpurge.Unpurging{}); err != nil || len(found) > 0 {
+			if _, found, err := vanished.Unpurge(0, rand.Reader, transfer.Unpurging{}); err != nil || len(found) > 0 {
 				t.Fatalf("a file that the history does not name brings back %v: %v", found, err)
 			}
 		}

@@ -8,7 +8,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/members/removal"
+	"keystead.example/keystead/internal/vault/removal"
 	"keystead.example/keystead/internal/vault/replica/replicatest"
 )
 

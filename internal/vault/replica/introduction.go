@@ -5,9 +5,9 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/kv"
-	"keystead.example/keystead/internal/vault/members/membership"
-	"keystead.example/keystead/internal/vault/members/trust"
-	"keystead.example/keystead/internal/vault/peering/peers"
+	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/peers"
+	"keystead.example/keystead/internal/vault/trust"
 )
 
 var introductionKey = []byte("introduction")

@@ -49,7 +49,7 @@ func removeFromADrawerAfter(t *testing.T, first, apart func(laptop, tablet *repl
 	for range 4 {
 		replicatest.Meet(tablet, nas)
 		tablet.Upkeep(false)
-		tablet.Aside.WriteCheckpoint()
+		tablet.Background.WriteCheckpoint()
 		tablet.Step()
 	}
 	return tablet, nas
@@ -82,10 +82,10 @@ func TestAPurgeThatItsInvalidatedCheckpointTellsOfIsRepeated(t *testing.T) {
 	t.Parallel()
 	tablet, nas := removeFromADrawer(t, func(laptop, _ *replicatest.Device) {
 		laptop.Purge("leaked")
-		laptop.Aside.WriteCheckpoint()
+		laptop.Background.WriteCheckpoint()
 		laptop.Put("junk")
 		laptop.Purge("junk")
-		laptop.Aside.WriteCheckpoint()
+		laptop.Background.WriteCheckpoint()
 	})
 	nas.Unlock(nas.Keys.Author)
 	replicatest.Meet(tablet, nas)
@@ -103,7 +103,7 @@ func TestASuspendedDevicesPurgeIsNotRepeated(t *testing.T) {
 		replicatest.Meet(laptop, phone)
 		laptop.Put("junk")
 		laptop.Purge("junk")
-		laptop.Aside.WriteCheckpoint()
+		laptop.Background.WriteCheckpoint()
 	})
 	tablet.Expect("leaked", "mail", "wallet")
 }
@@ -134,7 +134,7 @@ func TestAHeldDeleteIsListedUnderWhoeverMayHavePurged(t *testing.T) {
 			replicatest.Meet(laptop, phone)
 			laptop.Put("junk")
 			laptop.Purge("junk")
-			laptop.Aside.WriteCheckpoint()
+			laptop.Background.WriteCheckpoint()
 			return phone
 		},
 	} {

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"keystead.example/keystead/internal/vault/reports/status"
+	"keystead.example/keystead/internal/vault/status"
 )
 
 func TestAnUnlockedPeerEndsTheDoubtOfAMissingKey(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/reports/status"
+	"keystead.example/keystead/internal/vault/status"
 )
 
 func TestHolesUnderASnapshotWithoutItsKeyWaitForTheKey(t *testing.T) {
@@ -25,8 +25,8 @@ func TestHolesUnderASnapshotWithoutItsKeyWaitForTheKey(t *testing.T) {
 	laptop.ok(laptop.tell(tablet, letter))
 	laptop.giveChunks(tablet)
 	tablet.review()
-	if u := tablet.status.Unread(); len(tablet.checkpoints.Holes().Edits) == 0 || u.Absent > 0 || u.Unreadable == 0 || tablet.stock.ChunksToCome() > 0 {
-		t.Errorf("%d holes, %d chunks to come, %+v", len(tablet.checkpoints.Holes().Edits), tablet.stock.ChunksToCome(), u)
+	if u := tablet.status.Unread(); len(tablet.checkpoints.Holes().Edits) == 0 || u.Absent > 0 || u.Unreadable == 0 || tablet.wanted.ChunksToCome() > 0 {
+		t.Errorf("%d holes, %d chunks to come, %+v", len(tablet.checkpoints.Holes().Edits), tablet.wanted.ChunksToCome(), u)
 	}
 }
 

@@ -3,7 +3,7 @@ package replica
 import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/members/keys"
+	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -56,5 +56,5 @@ func (r *Replica) shareKeys(forWriting bool) error {
 func (r *Replica) setUnlocked(u unlocked) {
 	r.unlocked, r.local.Locked = u, u.author == nil
 	r.current.Forget()
-	r.final.ForgetPurging()
+	r.horizon.ForgetPurging()
 }

@@ -2,7 +2,7 @@ package replica
 
 import (
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/members/trust"
+	"keystead.example/keystead/internal/vault/trust"
 )
 
 // RemoveListingTheOldestActs signs a removal as release 0.4.0 does.

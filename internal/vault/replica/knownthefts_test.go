@@ -4,10 +4,10 @@ import (
 	"crypto/rand"
 	"testing"
 
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/replica/replicatest"
-	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 func showsRecord(d *replicatest.Device, path string) bool {
@@ -76,7 +76,7 @@ func TestARecordThatACheckpointLeftOutComesBackAsAPurgedOneDoes(t *testing.T) {
 			v.OK(err)
 			state.Apply(records.Batch{Body: draft.Bodies[0].Data}) // In its memory alone.
 		}
-		phone.Aside.WriteCheckpoint()
+		phone.Background.WriteCheckpoint()
 		phone.Step()
 		if replicatest.Meet(all...); phone.StoresEdits() {
 			t.Fatal("the phone has not erased")

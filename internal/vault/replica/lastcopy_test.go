@@ -20,7 +20,7 @@ func TestAnEditAheadOfItsKeyIsNotSummedUpUnread(t *testing.T) {
 	laptop.take(phone)
 	laptop.ok(laptop.Remove(phone.local.ID))
 	laptop.purge("junk")
-	laptop.aside.WriteCheckpoint()
+	laptop.background.WriteCheckpoint()
 	laptop.Upkeep(false)
 	if len(laptop.checkpoints.Bases()) == 0 {
 		t.Fatal("it has erased nothing, so what follows proves nothing")
@@ -36,7 +36,7 @@ func TestAnEditAheadOfItsKeyIsNotSummedUpUnread(t *testing.T) {
 	if _, err := state.Get("bank"); err != nil {
 		t.Fatalf("with the key, the edit gives %v", err)
 	}
-	if laptop.aside.WriteCheckpoint(); !laptop.checkpoints.SetOf(laptop.checkpoints.Active()...).Has(edit) {
+	if laptop.background.WriteCheckpoint(); !laptop.checkpoints.SetOf(laptop.checkpoints.Active()...).Has(edit) {
 		t.Error("no checkpoint follows the key, so a purge of that edit's values would never be erased")
 	}
 }

@@ -9,8 +9,8 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/testrun"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/replica/replicatest"
-	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 // forEachChain runs a test for ways to change keys up to three times: n is a renewal, r a recovery, and e an earlier release's.

@@ -19,7 +19,7 @@ func TestACheckpointDoesNotWaitForASealUnderAnEarlierOne(t *testing.T) {
 	phone.withholdSeal(laptop, laptop.oldEdit("bank", "old", laptop.author.Sign))
 	first := laptop.signCheckpoint(unaltered)
 	laptop.purge("mail")
-	if laptop.aside.WriteCheckpoint(); len(laptop.checkpoints.Active()) != 1 || laptop.checkpoints.Active()[0].Hash == first.Hash {
+	if laptop.background.WriteCheckpoint(); len(laptop.checkpoints.Active()) != 1 || laptop.checkpoints.Active()[0].Hash == first.Hash {
 		t.Error("the purge gets no checkpoint")
 	}
 }

@@ -6,11 +6,11 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/replica"
 	"keystead.example/keystead/internal/vault/replica/replicatest"
-	"keystead.example/keystead/internal/vault/servers/places"
+	"keystead.example/keystead/internal/vault/servers"
 )
 
 func TestWhatIsTakenFromARemovedDevicesSlotIsBounded(t *testing.T) {
-	for name, slots := range map[string]*places.Abandoned{
+	for name, slots := range map[string]*servers.Abandoned{
 		"bytes":     {Taken: 32<<20 - 1},
 		"revisions": {Aside: make([]format.Digest, 4095)},
 	} {

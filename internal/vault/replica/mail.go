@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/peering/mail"
-	"keystead.example/keystead/internal/vault/peering/peers"
+	"keystead.example/keystead/internal/vault/mail"
+	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -73,7 +73,7 @@ func (r *Replica) Take(m *Mail) *peers.Peer {
 	}
 	r.listener.NoteCopies(p, m, acknowledged)
 	r.takeGossip(m)
-	r.stock.WantEditions()
+	r.wanted.WantEditions()
 	r.takeRevisions(m)
 	r.review()
 	r.takeChunks(m)

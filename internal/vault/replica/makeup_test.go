@@ -5,24 +5,23 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/compaction/basis"
-	"keystead.example/keystead/internal/vault/compaction/summary"
-	"keystead.example/keystead/internal/vault/content/replay"
+	"keystead.example/keystead/internal/vault/compaction"
+	"keystead.example/keystead/internal/vault/content"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 // signWithout signs a checkpoint of some records, which says that it has done without a revision.
 func (f *folder) signWithout(state *records.State, lacked format.Ref, numbered bool) {
 	f.ok(f.shareKeys(true))
 	state.DoWithout([]format.Ref{lacked})
-	h, chunks := f.summaries.DraftCheckpoint(&summary.Scope{Frontier: f.local.Graph.Frontier(), Result: replay.Result{State: state}})
+	h, chunks := f.summaries.DraftCheckpoint(&compaction.Scope{Frontier: f.local.Graph.Frontier(), Replayed: content.Replayed{State: state}})
 	for id, data := range chunks {
 		f.checkpoints.StoreChunk(id, data)
 	}
 	h.Op.Without = append(h.Op.Without, lacked)
 	if numbered {
-		h.Op.Lacks = basis.RunsOf(state.Lacks())
+		h.Op.Lacks = content.RunsOf(state.Lacks())
 	}
 	_, err := f.write(f.asSelf(), h, nil)
 	f.ok(err)
@@ -68,7 +67,7 @@ func TestACopyFallsWithTheEditThatItWasMadeFrom(t *testing.T) {
 	phone.giveUpOwnEdit(laptop)
 	laptop.peers.Replace(nil) // as if all had agreed
 	laptop.repairer.SearchGivenUp()
-	laptop.aside.WriteCheckpoint()
+	laptop.background.WriteCheckpoint()
 	if _, err := laptop.state().Get("bank"); err != nil {
 		t.Fatal("the copy was meant to apply until the removal came")
 	}
@@ -109,7 +108,7 @@ func TestCheckpointsThatLackOneEditDoNotMakeUpForEachOther(t *testing.T) {
 		t.Fatalf("%d checkpoints are in use", len(laptop.checkpoints.Active()))
 	}
 	laptop.Upkeep(false)
-	laptop.aside.WriteCheckpoint()
+	laptop.background.WriteCheckpoint()
 	if lacks := laptop.state().Lacks(); lacks != nil || laptop.summaries.CheckpointDue() {
 		t.Errorf("%d edits are still given up; another checkpoint is due: %v", len(lacks), laptop.summaries.CheckpointDue())
 	}

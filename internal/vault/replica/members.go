@@ -8,10 +8,10 @@ import (
 	"keystead.example/keystead/internal/names"
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/members/membership"
-	"keystead.example/keystead/internal/vault/members/removal"
-	"keystead.example/keystead/internal/vault/members/trust"
+	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/removal"
+	"keystead.example/keystead/internal/vault/trust"
 )
 
 // CanAdmit says why a device with this name could not be admitted now.

@@ -3,7 +3,7 @@ package replica
 import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/peering/peers"
+	"keystead.example/keystead/internal/vault/peers"
 )
 
 // Observer is told of each change as it happens, so that it can plan what to send and when.

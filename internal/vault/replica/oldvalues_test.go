@@ -17,7 +17,7 @@ func TestCrossingAGapToACappedCheckpointTakesNoOldValue(t *testing.T) {
 	state, err := laptop.Records()
 	laptop.World.OK(err)
 	state.KeepFormerDepth()
-	laptop.Aside.WriteCheckpoint()
+	laptop.Background.WriteCheckpoint()
 	waitWith(laptop, nas)
 	laptop.World.Timeout = false
 	all = []*replicatest.Device{laptop.Reopened(), nas.Reopened(), tablet}

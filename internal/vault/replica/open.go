@@ -6,9 +6,9 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/local"
-	"keystead.example/keystead/internal/vault/members/keys"
 )
 
 // Load reads a device from its disk, locked.

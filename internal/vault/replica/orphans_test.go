@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/vault/replica/replicatest"
-	"keystead.example/keystead/internal/vault/reports/status"
+	"keystead.example/keystead/internal/vault/status"
 )
 
 func TestARecoveryKeepsALeftEditWhoseGrantIsLate(t *testing.T) {

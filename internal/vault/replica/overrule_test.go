@@ -7,9 +7,9 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/compaction/past"
+	"keystead.example/keystead/internal/vault/erase"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/replica/replicatest"
-	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 // The thief's device is removed, but reaches a tablet that has not heard. Through it, it has its remover removed.
@@ -46,7 +46,7 @@ func testOverrule(t *testing.T, onVictim, byPuppet bool) {
 	if onVictim {
 		owner = victim
 	}
-	if _, err := owner.Overrule(crypt.PaperDevice(crypt.NewSecret(rand.Reader)), thief.ID()); !errors.Is(err, past.ErrPaperKey) {
+	if _, err := owner.Overrule(crypt.PaperDevice(crypt.NewSecret(rand.Reader)), thief.ID()); !errors.Is(err, erase.ErrPaperKey) {
 		t.Fatalf("with another paper key: %v", err)
 	}
 	if !onVictim {

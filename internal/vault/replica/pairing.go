@@ -7,12 +7,12 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/serverlist"
+	"keystead.example/keystead/internal/vault/keys"
+	"keystead.example/keystead/internal/vault/letters"
 	"keystead.example/keystead/internal/vault/local"
-	"keystead.example/keystead/internal/vault/members/keys"
-	"keystead.example/keystead/internal/vault/members/trust"
-	"keystead.example/keystead/internal/vault/peering/letters"
-	"keystead.example/keystead/internal/vault/peering/mail"
+	"keystead.example/keystead/internal/vault/mail"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/trust"
 	"keystead.example/keystead/internal/vault/txn"
 )
 

@@ -2,10 +2,10 @@ package replica
 
 import (
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/compaction/checkpoint"
-	"keystead.example/keystead/internal/vault/compaction/summary"
-	"keystead.example/keystead/internal/vault/content/replay"
-	"keystead.example/keystead/internal/vault/members/trust"
+	"keystead.example/keystead/internal/vault/checkpoint"
+	"keystead.example/keystead/internal/vault/compaction"
+	"keystead.example/keystead/internal/vault/content"
+	"keystead.example/keystead/internal/vault/trust"
 )
 
 // WriteCheckpointOverParts signs a checkpoint of all that is held, hidden parts too, as release 0.4.0 does.
@@ -32,7 +32,7 @@ func (r *Replica) writeAltered(alter func(*format.Op)) error {
 	if err != nil {
 		return err
 	}
-	h, chunks := r.summaries.DraftCheckpoint(&summary.Scope{Frontier: r.local.Graph.Frontier(), Result: replay.Result{State: state}})
+	h, chunks := r.summaries.DraftCheckpoint(&compaction.Scope{Frontier: r.local.Graph.Frontier(), Replayed: content.Replayed{State: state}})
 	for id, data := range chunks {
 		r.checkpoints.StoreChunk(id, data)
 	}

@@ -4,7 +4,7 @@ import (
 	"maps"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/peering/peers"
+	"keystead.example/keystead/internal/vault/peers"
 )
 
 // Peer is another paired device.

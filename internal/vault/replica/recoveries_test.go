@@ -8,8 +8,8 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/replica/replicatest"
-	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 func renewKeys(d *replicatest.Device, v *replicatest.Vault) {

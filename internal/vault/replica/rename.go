@@ -5,10 +5,10 @@ import (
 	"fmt"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/members/membership"
-	"keystead.example/keystead/internal/vault/members/trust"
+	"keystead.example/keystead/internal/vault/findings"
+	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/reports/findings"
+	"keystead.example/keystead/internal/vault/trust"
 )
 
 // Rename gives a paired device, which may be this one, a name that no other has.

@@ -17,60 +17,32 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/compaction/attic"
-	"keystead.example/keystead/internal/vault/compaction/basis"
-	"keystead.example/keystead/internal/vault/compaction/checkpoint"
-	"keystead.example/keystead/internal/vault/compaction/erase"
-	"keystead.example/keystead/internal/vault/compaction/final"
-	"keystead.example/keystead/internal/vault/compaction/past"
-	"keystead.example/keystead/internal/vault/compaction/summary"
-	"keystead.example/keystead/internal/vault/compaction/verdict"
-	"keystead.example/keystead/internal/vault/content/aside"
-	"keystead.example/keystead/internal/vault/content/chunks"
-	"keystead.example/keystead/internal/vault/content/current"
-	"keystead.example/keystead/internal/vault/content/readback"
-	"keystead.example/keystead/internal/vault/content/replay"
-	"keystead.example/keystead/internal/vault/content/stock"
-	"keystead.example/keystead/internal/vault/content/unfinished"
+	"keystead.example/keystead/internal/vault/carried"
+	"keystead.example/keystead/internal/vault/checkpoint"
+	"keystead.example/keystead/internal/vault/compaction"
+	"keystead.example/keystead/internal/vault/content"
+	"keystead.example/keystead/internal/vault/erase"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/letters"
 	"keystead.example/keystead/internal/vault/local"
-	"keystead.example/keystead/internal/vault/members/access"
-	"keystead.example/keystead/internal/vault/members/keys"
-	"keystead.example/keystead/internal/vault/members/membership"
-	"keystead.example/keystead/internal/vault/members/removal"
-	"keystead.example/keystead/internal/vault/members/strangers"
-	"keystead.example/keystead/internal/vault/members/trust"
-	"keystead.example/keystead/internal/vault/old/lineage"
+	"keystead.example/keystead/internal/vault/mail"
+	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/old/migrate"
 	"keystead.example/keystead/internal/vault/old/repair"
-	"keystead.example/keystead/internal/vault/old/seals"
-	"keystead.example/keystead/internal/vault/peering/acks"
-	"keystead.example/keystead/internal/vault/peering/branches"
-	"keystead.example/keystead/internal/vault/peering/contact"
-	"keystead.example/keystead/internal/vault/peering/envelopes"
-	"keystead.example/keystead/internal/vault/peering/hearing"
-	"keystead.example/keystead/internal/vault/peering/joining"
-	"keystead.example/keystead/internal/vault/peering/letters"
-	"keystead.example/keystead/internal/vault/peering/mail"
-	"keystead.example/keystead/internal/vault/peering/meeting"
-	"keystead.example/keystead/internal/vault/peering/offers"
-	"keystead.example/keystead/internal/vault/peering/peers"
-	"keystead.example/keystead/internal/vault/peering/statements"
+	"keystead.example/keystead/internal/vault/peering"
+	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/recovery/backup"
-	"keystead.example/keystead/internal/vault/recovery/carried"
-	"keystead.example/keystead/internal/vault/recovery/rejoin"
-	"keystead.example/keystead/internal/vault/recovery/rollback"
-	"keystead.example/keystead/internal/vault/reports/alarms"
-	"keystead.example/keystead/internal/vault/reports/findings"
-	"keystead.example/keystead/internal/vault/reports/status"
-	"keystead.example/keystead/internal/vault/servers/boxes"
-	"keystead.example/keystead/internal/vault/servers/editions"
-	"keystead.example/keystead/internal/vault/servers/places"
-	"keystead.example/keystead/internal/vault/servers/unread"
+	"keystead.example/keystead/internal/vault/recovery"
+	"keystead.example/keystead/internal/vault/removal"
+	"keystead.example/keystead/internal/vault/servers"
+	"keystead.example/keystead/internal/vault/status"
 	"keystead.example/keystead/internal/vault/timeline"
+	"keystead.example/keystead/internal/vault/trust"
 	"keystead.example/keystead/internal/vault/txn"
+	"keystead.example/keystead/internal/vault/wanted"
 )
 
 // Errors that callers can tell apart.
@@ -131,7 +103,7 @@ type Replica struct {
 
 	unenacted   []*format.Revision
 	wasInformed bool            // at the last Upkeep
-	lastOutlook contact.Outlook // at the last Upkeep
+	lastOutlook peering.Outlook // at the last Upkeep
 
 	followed     format.DeviceID // the keys for which followKeys has run
 	backupFolder string
@@ -143,52 +115,52 @@ type Replica struct {
 	// The parts, the lowest first. See connectParts.
 	tx          *txn.Tx
 	local       *local.Store
-	chunks      *chunks.Set
+	chunks      *local.ChunkSet
 	findings    *findings.List
 	trust       *trust.Acts
-	seals       *seals.Reader
+	seals       *trust.Seals
 	peers       *peers.List
 	checkpoints *checkpoint.Set
-	attic       *attic.Attic
-	lineage     *lineage.Cuts
-	editions    *editions.Lists
+	attic       *checkpoint.Attic
+	lineage     *checkpoint.Lineage
+	editions    *servers.Editions
 	timeline    *timeline.Timeline
-	access      *access.Keys
+	access      *content.Access
 	carried     *carried.List
 	gate        *mail.Gate
-	places      *places.Places
-	envelopes   *envelopes.Post
-	boxes       *boxes.Boxes
-	unread      *unread.Deposits
-	strangers   *strangers.List
-	basis       *basis.Judge
-	unfinished  *unfinished.Edits
-	current     *current.Records
-	stock       *stock.Stock
-	readback    *readback.Reader
-	contact     *contact.Contact
-	joining     *joining.Progress
-	branches    *branches.Hinter
-	alarms      *alarms.Raiser
-	rollback    *rollback.Watch
-	statements  *statements.Drafter
-	reader      *replay.Reader
-	final       *final.Line
-	checker     *verdict.Checker
-	acks        *acks.Acks
-	offers      *offers.Offers
+	places      *servers.Places
+	envelopes   *letters.Envelopes
+	boxes       *servers.Boxes
+	unread      *servers.Unread
+	strangers   *letters.Strangers
+	basis       *content.Basis
+	unfinished  *content.Unfinished
+	current     *content.Current
+	wanted      *wanted.Chunks
+	readback    *wanted.Readback
+	contact     *peering.Contact
+	joining     *peering.Joining
+	branches    *mail.Branches
+	alarms      *peering.Alarms
+	rollback    *peering.Rollback
+	statements  *peering.Statements
+	reader      *content.Replayer
+	horizon     *erase.Horizon
+	checker     *compaction.Checker
+	acks        *peering.Acks
+	offers      *letters.Offers
 	removals    *removal.Drafter
-	listener    *hearing.Listener
+	listener    *peering.Listener
 	letters     *letters.Writer
-	meeting     *meeting.Writer
+	meeting     *letters.Meeting
 	status      *status.Reporter
-	auditor     *backup.Auditor
+	auditor     *recovery.Auditor
 	eraser      *erase.Eraser
-	past        *past.Reader
-	rejoiner    *rejoin.Rejoiner
+	past        *erase.Past
+	rejoiner    *recovery.Rejoiner
 	repairer    *repair.Repairer
-	summaries   *summary.Writer
-	aside       *aside.Work
+	summaries   *compaction.Writer
+	background  *compaction.Background
 	migrator    *migrate.Migrator
 }
 
@@ -206,7 +178,7 @@ func New(cfg Config) *Replica {
 		cfg.Seal = crypt.SealTo
 	}
 	if cfg.CheckpointEvery == 0 {
-		cfg.CheckpointEvery = summary.DefaultEvery
+		cfg.CheckpointEvery = compaction.DefaultEvery
 	}
 	if cfg.MaxListed == 0 {
 		cfg.MaxListed = checkpoint.MaxIndexChunks * checkpoint.PerIndexChunk
@@ -225,7 +197,7 @@ func New(cfg Config) *Replica {
 	r.views = viewsOf(r)
 	r.state.makeMaps()
 	r.tx.Mark(txn.Statement | txn.Upkeep)
-	r.aside.Hurry() // One that is only read, such as a backup's, has no driver.
+	r.background.Hurry() // One that is only read, such as a backup's, has no driver.
 	r.Tick()
 	return r
 }
@@ -255,8 +227,8 @@ func (r *Replica) Commit(all bool) (Transaction, error) {
 	}
 	batch, err := r.tx.Commit()
 	out := Transaction{Batch: batch, Findings: r.findings.TakeRaised()}
-	r.stock.ForgetRoom()
-	r.aside.EndHurry()
+	r.wanted.ForgetRoom()
+	r.background.EndHurry()
 	return out, err
 }
 

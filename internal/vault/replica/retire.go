@@ -8,10 +8,10 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/local"
-	"keystead.example/keystead/internal/vault/members/membership"
-	"keystead.example/keystead/internal/vault/members/trust"
-	"keystead.example/keystead/internal/vault/peering/peers"
-	"keystead.example/keystead/internal/vault/reports/status"
+	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/peers"
+	"keystead.example/keystead/internal/vault/status"
+	"keystead.example/keystead/internal/vault/trust"
 )
 
 // A device retires in three steps, each of which rests on what is stored, so that any may be cut short and repeated. The leaver signs a

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/compaction/attic"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -94,10 +94,10 @@ func (r *Replica) readBack(request *format.Revision) error {
 	return r.tx.Err()
 }
 
-func (r *Replica) isDamagedInAttic(f attic.File) bool {
+func (r *Replica) isDamagedInAttic(f checkpoint.AtticFile) bool {
 	if r.cfg.ReadAttic == nil || slices.ContainsFunc(r.tx.Peek().Attic, func(due txn.AtticFile) bool { return due.Name == f.Name }) {
 		return false
 	}
 	data, err := r.cfg.ReadAttic(f.Name)
-	return err != nil || !attic.IsSound(txn.AtticFile{Name: f.Name, Data: data})
+	return err != nil || !checkpoint.IsSoundAtticFile(txn.AtticFile{Name: f.Name, Data: data})
 }

@@ -4,9 +4,9 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/compaction/checkpoint"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/peering/peers"
+	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -37,7 +37,7 @@ func (r *Replica) review() {
 // chooseCheckpoints works out which checkpoints are usable, what none of them covers, and what to fetch.
 func (r *Replica) chooseCheckpoints() {
 	used := r.checkpoints.Usable()
-	r.aside.ForgetPutOff()
+	r.background.ForgetPutOff()
 	r.local.Graph.TakeNeeded()
 	applies := r.checkpoints.Applier()
 	r.checkpoints.Choose(func(k *checkpoint.Checkpoint) bool {
@@ -45,9 +45,9 @@ func (r *Replica) chooseCheckpoints() {
 		if !r.basis.MayUse(k, applies) || r.basis.DoesWithout(k) {
 			return false
 		}
-		if inUse := k.Base || slices.Contains(used, k); r.aside.PutsOff(k, inUse) {
+		if inUse := k.Base || slices.Contains(used, k); r.background.PutsOff(k, inUse) {
 			// One in use stays so, as it would on a locked device.
-			if r.aside.PutOff(k); !inUse {
+			if r.background.PutOff(k); !inUse {
 				return false
 			}
 		} else if !r.local.Locked && k.Verdict == checkpoint.Unchecked && !k.Tried && !r.basis.RecordsHaveRot() && !r.checkpoints.SpineHasRot() {
@@ -57,7 +57,7 @@ func (r *Replica) chooseCheckpoints() {
 		}
 		return k.Verdict != checkpoint.Refuted
 	})
-	r.stock.TakeStock()
+	r.wanted.TakeStock()
 	r.local.SpareNeeded()
 }
 
@@ -69,7 +69,7 @@ func (r *Replica) connect(k *checkpoint.Checkpoint) {
 		r.proveFromHistory(k)
 	case !r.local.Graph.Holds(k.Ref()) && !r.offered(k.Hash):
 		r.checkpoints.Drop(k)
-		r.stock.DropChunks()
+		r.wanted.DropChunks()
 	case k.Verdict != checkpoint.Refuted && r.chunks.HasAll(k.EssentialChunks()) && r.checkpoints.HasRoomForBase():
 		r.crossGap(k)
 	}
@@ -150,7 +150,7 @@ func (r *Replica) rebuildGraph(nodes []*history.Node) {
 	}
 	r.local.SpareNeeded()
 	r.local.Changes++
-	r.aside.Outdate()
+	r.background.Outdate()
 	r.cfg.Observer.Rebased()
 }
 
@@ -164,7 +164,7 @@ func (r *Replica) sealsChanged() {
 
 // retryChecks follows a change to the keys at hand, or to which edits apply.
 func (r *Replica) retryChecks() {
-	r.aside.Outdate()
+	r.background.Outdate()
 	for _, k := range r.checkpoints.All() {
 		k.Tried = false
 		r.tx.Mark(txn.Checkpoints)

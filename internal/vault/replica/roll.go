@@ -5,13 +5,13 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/compaction/past"
+	"keystead.example/keystead/internal/vault/erase"
 	"keystead.example/keystead/internal/vault/local"
-	"keystead.example/keystead/internal/vault/members/membership"
-	"keystead.example/keystead/internal/vault/members/removal"
-	"keystead.example/keystead/internal/vault/members/trust"
-	"keystead.example/keystead/internal/vault/peering/mail"
-	"keystead.example/keystead/internal/vault/peering/peers"
+	"keystead.example/keystead/internal/vault/mail"
+	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/peers"
+	"keystead.example/keystead/internal/vault/removal"
+	"keystead.example/keystead/internal/vault/trust"
 )
 
 // Each use of the paper key on the membership signs a roll: the owner's list of the members. Package membership
@@ -23,7 +23,7 @@ func (r *Replica) asPaper(paper *crypt.Device) (writer, error) {
 		return writer{}, local.ErrLeft
 	}
 	if paper.Identity.ID() != r.trust.Roster().Paper.ID {
-		return writer{}, past.ErrPaperKey
+		return writer{}, erase.ErrPaperKey
 	}
 	return writer{r.trust.Roster().Paper.ID, paper.Link, paper.Author}, nil
 }

@@ -2,8 +2,8 @@ package replica
 
 import (
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/recovery/backup"
-	"keystead.example/keystead/internal/vault/reports/findings"
+	"keystead.example/keystead/internal/vault/findings"
+	"keystead.example/keystead/internal/vault/recovery"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -12,7 +12,7 @@ func (r *Replica) SetBackupFolder(dir string) {
 	if r.Tick(); r.auditor.Rotation().Folder == dir {
 		return
 	}
-	r.auditor.SetRotation(backup.Rotation{Folder: dir, Signer: r.local.ID})
+	r.auditor.SetRotation(recovery.Rotation{Folder: dir, Signer: r.local.ID})
 	r.backupFolder = dir
 	if r.tx.Mark(txn.Status); dir != "" {
 		r.showSigner()
@@ -25,7 +25,7 @@ func (r *Replica) BackupFolder() string {
 }
 
 // NoteBackups stores what a look at the folder has shown, unless another has been set since.
-func (r *Replica) NoteBackups(seen backup.Rotation) {
+func (r *Replica) NoteBackups(seen recovery.Rotation) {
 	kept := r.auditor.Rotation()
 	if seen.Signer = kept.Signer; seen.Folder == kept.Folder {
 		r.auditor.SetRotation(seen)
@@ -51,7 +51,7 @@ func (r *Replica) showSigner() {
 }
 
 // OnlyEditedSince reports whether this device can see that no purge or removal has followed a backup. A locked one cannot.
-func (r *Replica) OnlyEditedSince(l backup.Label) bool {
+func (r *Replica) OnlyEditedSince(l recovery.Label) bool {
 	notes, err := r.eraser.Purges()
 	var purges []format.Hash
 	for _, n := range notes {

@@ -7,20 +7,20 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/local"
-	"keystead.example/keystead/internal/vault/members/keys"
-	"keystead.example/keystead/internal/vault/recovery/rollback"
-	"keystead.example/keystead/internal/vault/recovery/salvage"
-	"keystead.example/keystead/internal/vault/reports/findings"
+	"keystead.example/keystead/internal/vault/peering"
+	"keystead.example/keystead/internal/vault/recovery"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
 // Remains is what a damaged store still had.
 type Remains struct {
 	// Disk has the entries that are known to have been the present ones. Others may have been replaced or deleted since.
-	Disk   salvage.Disk
+	Disk   recovery.SalvageDisk
 	Others []kv.Write
 	// Latest says that Disk is of the store's last commit, and Whole that it lacks nothing of it.
 	Latest, Whole bool
@@ -38,21 +38,21 @@ func Salvage(from Remains) error {
 		return err
 	}
 	// An unlock key that was withdrawn must not work again.
-	if err := salvage.Fill(from.Disk, slices.DeleteFunc(from.Others, keys.IsUnlockKey)); err != nil {
+	if err := recovery.Fill(from.Disk, slices.DeleteFunc(from.Others, keys.IsUnlockKey)); err != nil {
 		return err
 	}
-	self, err := salvage.Identity(from.Disk)
+	self, err := recovery.SalvageIdentity(from.Disk)
 	if err != nil {
 		return err
 	}
-	loss := rollback.Loss{Whole: from.Whole, Unknown: !from.Whole}
+	loss := peering.Loss{Whole: from.Whole, Unknown: !from.Whole}
 	var writes []kv.Write
 	if s.Layout >= oldestLayout && s.Layout <= stateLayout { // Any other is for Load to upgrade or refuse.
-		left, err := salvage.History(from.Disk, self.Vault, from.StrandBases)
+		left, err := recovery.SalvageHistory(from.Disk, self.Vault, from.StrandBases)
 		if err != nil {
 			return err
 		}
-		loss = rollback.Loss{Tips: left.Tips, Count: left.Lost, Whole: from.Whole && left.Head == s.Head}
+		loss = peering.Loss{Tips: left.Tips, Count: left.Lost, Whole: from.Whole && left.Head == s.Head}
 		loss.Unknown = left.Uncounted || !present || !from.Latest || history.HeadOf(left.Tips) != s.Head
 		for id := range s.Peers { // A spine hides the loss of an admission, and without it that peer's edits would never come.
 			loss.Unknown = loss.Unknown || !loss.Whole && left.Roster.Get(id) == nil
@@ -75,7 +75,7 @@ func Salvage(from Remains) error {
 	if err := addEarlierLoss(from.Disk, &loss); err != nil {
 		return err
 	}
-	return from.Disk.Commit(append(writes, kv.Write{Table: kv.Meta, Key: rollback.LossKey, Value: format.Encode(&loss)}))
+	return from.Disk.Commit(append(writes, kv.Write{Table: kv.Meta, Key: peering.LossKey, Value: format.Encode(&loss)}))
 }
 
 // latestState returns the latest of the states that are left, or an empty one, and whether that is known to be the present one.
@@ -102,13 +102,13 @@ func latestState(from Remains) (latest *state, present bool, err error) {
 }
 
 // addEarlierLoss keeps a second salvage from ending the doubt about a first, which the owner has yet to acknowledge.
-func addEarlierLoss(d kv.Disk, loss *rollback.Loss) error {
+func addEarlierLoss(d kv.Disk, loss *peering.Loss) error {
 	var found []findings.Finding
-	data, err := d.Get(kv.Meta, rollback.LossKey)
+	data, err := d.Get(kv.Meta, peering.LossKey)
 	if err := cmp.Or(err, local.ScanInto(d, kv.Findings, &found)); err != nil || data == nil {
 		return err
 	}
-	var earlier rollback.Loss
+	var earlier peering.Loss
 	if err := format.DecodeStored(data, &earlier); err != nil {
 		return err
 	}

@@ -30,8 +30,8 @@ func TestALostPackCallsForACheckpoint(t *testing.T) {
 	laptop.set("mail", "new")
 	phone.withholdSeal(laptop, laptop.oldEdit("bank", "old", laptop.author.Sign))
 	laptop.ok(laptop.Remove(phone.local.ID))
-	if laptop.aside.WriteCheckpoint(); len(laptop.checkpoints.All()) != 1 || laptop.stock.ChunksToCome() > 0 {
-		t.Errorf("there are %d checkpoints, and %d chunks to come", len(laptop.checkpoints.All()), laptop.stock.ChunksToCome())
+	if laptop.background.WriteCheckpoint(); len(laptop.checkpoints.All()) != 1 || laptop.wanted.ChunksToCome() > 0 {
+		t.Errorf("there are %d checkpoints, and %d chunks to come", len(laptop.checkpoints.All()), laptop.wanted.ChunksToCome())
 	}
 	laptop.expect([]string{"new"})
 }
@@ -52,7 +52,7 @@ func TestALockedDeviceKeepsTheOnlySnapshotOfASeal(t *testing.T) {
 	nas.Lock()
 
 	laptop.take(phone)
-	laptop.aside.WriteCheckpoint()
+	laptop.background.WriteCheckpoint()
 	nas.catchUp(laptop)
 	laptop.take(nas)
 	laptop.greet(nas)

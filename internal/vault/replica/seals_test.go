@@ -10,15 +10,14 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/compaction/summary"
-	"keystead.example/keystead/internal/vault/content/replay"
-	"keystead.example/keystead/internal/vault/members/membership"
-	"keystead.example/keystead/internal/vault/members/trust"
+	"keystead.example/keystead/internal/vault/compaction"
+	"keystead.example/keystead/internal/vault/content"
+	"keystead.example/keystead/internal/vault/findings"
+	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/old/legacy"
-	"keystead.example/keystead/internal/vault/old/seals"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/edit"
-	"keystead.example/keystead/internal/vault/reports/findings"
+	"keystead.example/keystead/internal/vault/trust"
 )
 
 // signOld signs a revision of version 1.
@@ -85,11 +84,11 @@ func TestRecordsWarnAndCheckpointsWaitWhileASealIsOnItsWay(t *testing.T) {
 	phone.migrator.SealLoose()
 	laptop.take(phone)
 	laptop.Replica.state.Purge = 1
-	if laptop.aside.WriteCheckpoint(); laptop.status.Unread().Unreadable != 1 || len(laptop.checkpoints.All()) > 0 {
+	if laptop.background.WriteCheckpoint(); laptop.status.Unread().Unreadable != 1 || len(laptop.checkpoints.All()) > 0 {
 		t.Error("the laptop goes on as if it had the seal's edits")
 	}
 	phone.ok(phone.tell(laptop, &format.Letter{Chunks: chunks}))
-	if laptop.aside.WriteCheckpoint(); laptop.status.Unread().Unreadable != 0 || len(laptop.checkpoints.All()) != 1 {
+	if laptop.background.WriteCheckpoint(); laptop.status.Unread().Unreadable != 0 || len(laptop.checkpoints.All()) != 1 {
 		t.Error("the laptop still waits")
 	}
 	laptop.expect([]string{"old"})
@@ -117,9 +116,9 @@ func TestAWithheldSealDoesNotStopCheckpoints(t *testing.T) {
 	laptop.set("mail", "purged")
 	chunks := phone.withholdSeal(laptop, laptop.oldEdit("bank", "old", laptop.author.Sign))
 	laptop.purge("mail")
-	laptop.wait(seals.SealPatience)
-	laptop.aside.WriteCheckpoint()
-	if laptop.aside.WriteCheckpoint(); len(laptop.checkpoints.Active()) != 1 || len(laptop.checkpoints.All()) != 1 {
+	laptop.wait(trust.SealPatience)
+	laptop.background.WriteCheckpoint()
+	if laptop.background.WriteCheckpoint(); len(laptop.checkpoints.Active()) != 1 || len(laptop.checkpoints.All()) != 1 {
 		t.Fatalf("%d checkpoints, want one", len(laptop.checkpoints.All()))
 	}
 	laptop.eraser.EraseTo(laptop.checkpoints.Active()[0])
@@ -141,8 +140,8 @@ func TestNoCheckpointForgetsAPurgeOfWhatAnUnreadSealHas(t *testing.T) {
 	desk.purge("bank")
 	laptop.take(desk)
 	laptop.Replica.state.Purge = 1
-	laptop.wait(seals.SealPatience)
-	if laptop.aside.WriteCheckpoint(); len(laptop.checkpoints.All()) > 0 {
+	laptop.wait(trust.SealPatience)
+	if laptop.background.WriteCheckpoint(); len(laptop.checkpoints.All()) > 0 {
 		t.Error("a checkpoint leaves out the seal that the purge is built on")
 	}
 	phone.ok(phone.tell(laptop, &format.Letter{Chunks: chunks}))
@@ -162,7 +161,7 @@ func TestASealsJunkDoesNotTakeTheLastOfADisk(t *testing.T) {
 		return phone.tell(laptop, &format.Letter{Revisions: []format.Signed{seal.Raw}})
 	}
 	phone.ok(errors.Join(sign(), sign()))
-	if n := len(laptop.stock.MissingChunks()); n != seals.UrgentSealChunks {
+	if n := len(laptop.wanted.MissingChunks()); n != trust.UrgentSealChunks {
 		t.Errorf("a full disk asks for %d chunks", n)
 	}
 	if err := sign(); !errors.Is(err, trust.ErrSeal) {
@@ -174,7 +173,7 @@ func TestAFalseCheckpointOverASealAndACheckpointIsDisputed(t *testing.T) {
 	laptop, phone := oldVault(t)
 	laptop.set("mail", "true")
 	laptop.Replica.state.Purge = 1
-	laptop.aside.WriteCheckpoint()
+	laptop.background.WriteCheckpoint()
 	phone.take(laptop)
 	laptop.giveChunks(phone)
 	phone.ok(phone.sealFor(laptop, laptop.oldEdit("bank", "old", laptop.author.Sign)))
@@ -184,7 +183,7 @@ func TestAFalseCheckpointOverASealAndACheckpointIsDisputed(t *testing.T) {
 	phone.ok(err)
 	state.Apply(records.Batch{Body: draft.Bodies[0].Data})
 	phone.Replica.state.Purge = 1
-	phone.aside.WriteCheckpoint()
+	phone.background.WriteCheckpoint()
 	laptop.take(phone)
 	phone.giveChunks(laptop)
 	laptop.expect([]string{"old", "true"})
@@ -203,7 +202,7 @@ func TestAMadeUpSealHidesNoLaterEdit(t *testing.T) {
 	empty, _, err := old.Begin(nil, nil)
 	phone.ok(err)
 	empty.Complete()
-	h, chunks := phone.summaries.DraftCheckpoint(&summary.Scope{Frontier: phone.local.Graph.Frontier(), Result: replay.Result{State: empty, Old: old}})
+	h, chunks := phone.summaries.DraftCheckpoint(&compaction.Scope{Frontier: phone.local.Graph.Frontier(), Replayed: content.Replayed{State: empty, Old: old}})
 	for id, data := range chunks {
 		phone.checkpoints.StoreChunk(id, data)
 	}
@@ -218,7 +217,7 @@ func TestAMadeUpSealHidesNoLaterEdit(t *testing.T) {
 func (f *folder) giveChunks(to *folder) {
 	to.review()
 	letter := new(format.Letter)
-	for _, h := range to.stock.MissingChunks() {
+	for _, h := range to.wanted.MissingChunks() {
 		if f.chunks.Has(h) {
 			letter.Chunks = append(letter.Chunks, f.local.ReadChunk(h))
 		}
@@ -245,13 +244,13 @@ func TestASealThatACheckpointCouldNotReadIsStillMerged(t *testing.T) {
 	phone.ok(phone.tell(desk, &format.Letter{Chunks: chunks}))
 	laptop.ok(laptop.Remove(phone.local.ID))
 	laptop.Replica.state.Purge = 1
-	laptop.aside.WriteCheckpoint()
+	laptop.background.WriteCheckpoint()
 	desk.catchUp(laptop)
 	laptop.greet(desk)
 	desk.Upkeep(false)
 	desk.expect([]string{"old", "new"})
 
-	desk.aside.WriteCheckpoint()
+	desk.background.WriteCheckpoint()
 	laptop.catchUp(desk)
 	laptop.expect([]string{"old", "new"})
 	if len(desk.checkpoints.All()) != 2 || laptop.raised(findings.Disputed) || desk.raised(findings.Disputed) {
@@ -271,7 +270,7 @@ func TestACheckpointThatMissesASealDoesNotReplaceOneThatReadIt(t *testing.T) {
 	laptop.signCheckpoint(unaltered)
 	desk.catchUp(laptop)
 	desk.expect([]string{"old"})
-	desk.aside.WriteCheckpoint()
+	desk.background.WriteCheckpoint()
 	if desk.expect([]string{"old"}); len(desk.checkpoints.Active()) != 1 || desk.raised(findings.Disputed) {
 		t.Errorf("%d checkpoints are in use, or one is disputed", len(desk.checkpoints.Active()))
 	}
@@ -285,9 +284,9 @@ func TestACheckpointThatCanRepairNothingIsNotWrittenAgainAndAgain(t *testing.T) 
 	desk.take(phone)
 	desk.signCheckpoint(unaltered)
 	laptop.take(desk)
-	laptop.wait(seals.SealPatience)
+	laptop.wait(trust.SealPatience)
 	for range 3 {
-		laptop.aside.WriteCheckpoint()
+		laptop.background.WriteCheckpoint()
 	}
 	if len(laptop.checkpoints.All()) > 2 {
 		t.Errorf("there are %d checkpoints", len(laptop.checkpoints.All()))
@@ -322,7 +321,7 @@ func TestASealThatPeersHoldOnlyAsALinkIsNotSynced(t *testing.T) {
 		t.Error("the seal's edit counts as synced")
 	}
 	phone.unlock()
-	phone.aside.WriteCheckpoint()
+	phone.background.WriteCheckpoint()
 	laptop.catchUp(phone)
 	laptop.expect([]string{"old"})
 	if laptop.greet(phone); phone.acks.LocalOnly() != 0 {
@@ -374,7 +373,7 @@ func TestDoubtIsNotDisputedWhereTwoCheckpointsJoin(t *testing.T) {
 	doubted, err := records.Load(nil, []records.Batch{{Body: body, Doubted: true}})
 	laptop.ok(err)
 	differs := func(inputs int, ours, theirs *records.State) bool {
-		return !laptop.checker.DiffersOnlyInDoubt(k, inputs, replay.Result{State: ours, Old: laptop.current.OldMerged()}, theirs)
+		return !laptop.checker.DiffersOnlyInDoubt(k, inputs, content.Replayed{State: ours, Old: laptop.current.OldMerged()}, theirs)
 	}
 	if differs(2, applied, doubted) || differs(1, doubted, applied) {
 		t.Error("an honest merge is disputed")
@@ -410,7 +409,7 @@ func TestALostAttachmentOfASealCallsForACheckpoint(t *testing.T) {
 	*laptop.migrator.Unsealed() = legacy.Seal{Revisions: []*format.Revision{laptop.signOld(edit.Header, edit.Raw.Body, laptop.author.Sign)}}
 	laptop.migrator.SealLoose()
 	laptop.ok(laptop.Remove(phone.local.ID))
-	if laptop.aside.WriteCheckpoint(); len(laptop.checkpoints.All()) != 1 || laptop.stock.ChunksToCome() > 0 {
-		t.Errorf("there are %d checkpoints, and %d chunks to come", len(laptop.checkpoints.All()), laptop.stock.ChunksToCome())
+	if laptop.background.WriteCheckpoint(); len(laptop.checkpoints.All()) != 1 || laptop.wanted.ChunksToCome() > 0 {
+		t.Errorf("there are %d checkpoints, and %d chunks to come", len(laptop.checkpoints.All()), laptop.wanted.ChunksToCome())
 	}
 }

@@ -9,8 +9,8 @@ import (
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/local"
-	"keystead.example/keystead/internal/vault/members/trust"
-	"keystead.example/keystead/internal/vault/servers/places"
+	"keystead.example/keystead/internal/vault/servers"
+	"keystead.example/keystead/internal/vault/trust"
 )
 
 // ErrListOrder refuses a server list that does not follow from the vault's.
@@ -60,7 +60,7 @@ func (r *Replica) SetOwnServers(data []byte) error {
 		if err != nil {
 			return err
 		}
-		if body, err = places.OwnBody(list); err != nil {
+		if body, err = servers.OwnBody(list); err != nil {
 			return err
 		}
 	}

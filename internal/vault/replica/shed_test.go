@@ -24,7 +24,7 @@ func purgeSeparately(d *replicatest.Device, name string, count int) (paths []str
 		paths = append(paths, fmt.Sprintf("%s%03d", name, i))
 		d.Put(paths[i])
 		d.Purge(paths[i])
-		d.Aside.WriteCheckpoint()
+		d.Background.WriteCheckpoint()
 		d.Step()
 	}
 	return paths
@@ -81,7 +81,7 @@ func TestTheEditsStandInForShedSnapshots(t *testing.T) {
 	laptop = laptop.Reopened()
 	laptop.Expect("bank")
 	laptop.ExpectUndoable(purged...)
-	laptop.Aside.WriteCheckpoint()
+	laptop.Background.WriteCheckpoint()
 	replicatest.Meet(laptop, d[2], d[3])
 	for _, each := range []*replicatest.Device{laptop, d[2], d[3]} {
 		each.Expect("bank")

@@ -13,12 +13,11 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/carried"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/kv"
-	"keystead.example/keystead/internal/vault/members/trust"
-	"keystead.example/keystead/internal/vault/old/seals"
-	"keystead.example/keystead/internal/vault/peering/envelopes"
-	"keystead.example/keystead/internal/vault/recovery/carried"
-	"keystead.example/keystead/internal/vault/reports/findings"
+	"keystead.example/keystead/internal/vault/letters"
+	"keystead.example/keystead/internal/vault/trust"
 )
 
 // These tests hold what a device writes to the limits of what reads it.
@@ -27,7 +26,7 @@ func TestASealOfAnyNumberOfAttachmentsIsTaken(t *testing.T) {
 	laptop, phone := oldVault(t)
 	var letters []*format.Letter
 	var contents [][]byte
-	for i := range seals.MaxUnseenAttachments/format.MaxChunksPerCheckpoint + 1 {
+	for i := range trust.MaxUnseenAttachments/format.MaxChunksPerCheckpoint + 1 {
 		var chunks []format.Hash
 		for j := range format.MaxChunksPerCheckpoint {
 			contents = append(contents, format.Encode([]int{i, j}))
@@ -154,7 +153,7 @@ func TestALetterPastItsReadersLimitsIsLogged(t *testing.T) {
 		if f.Envelopes.Seal(&format.Letter{Want: make([]format.Hash, format.MaxWant)}, f.trust.Self().LinkDH); f.tx.Peek().Faults != nil {
 			t.Fatalf("a letter at its limit gives %v", f.tx.Peek().Faults)
 		}
-		if f.Envelopes.Seal(letter, f.trust.Self().LinkDH); !errors.Is(errors.Join(f.tx.Peek().Faults...), envelopes.ErrOwnLetter) {
+		if f.Envelopes.Seal(letter, f.trust.Self().LinkDH); !errors.Is(errors.Join(f.tx.Peek().Faults...), letters.ErrOwnLetter) {
 			t.Errorf("got %v", f.tx.Peek().Faults)
 		}
 	}

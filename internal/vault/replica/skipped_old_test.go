@@ -19,7 +19,7 @@ func besideAHeldFile(t *testing.T) (laptop, nas *folder, edit *history.Node) {
 	nas.take(laptop)
 	edit = nas.local.Graph.Get(tip.Hash)
 	nas.checkpoints.StoreChunk(edit.Chunks[0], phone.local.ReadChunk(edit.Chunks[0]))
-	nas.stock.TakeStock()
+	nas.wanted.TakeStock()
 	return laptop, nas, edit
 }
 
@@ -31,7 +31,7 @@ func withoutAttachments(h *format.Header) {
 func TestAHeldAttachmentThatRelease040LeftOutIsBroughtBack(t *testing.T) {
 	laptop, nas, edit := besideAHeldFile(t)
 	laptop.eraser.EraseTo(laptop.checkpoints.Get(laptop.signCheckpoint(withoutAttachments).Hash))
-	if laptop.stock.TakeStock(); laptop.joining.Missing() != 0 {
+	if laptop.wanted.TakeStock(); laptop.joining.Missing() != 0 {
 		t.Fatal("the laptop was meant to have stopped asking")
 	}
 	nas.catchUp(laptop)
@@ -43,7 +43,7 @@ func TestAHeldAttachmentThatRelease040LeftOutIsBroughtBack(t *testing.T) {
 	if !nas.summaries.MustReviveAttachment() {
 		t.Error("the attachment calls for no checkpoint")
 	}
-	nas.aside.WriteCheckpoint()
+	nas.background.WriteCheckpoint()
 	laptop.catchUp(nas)
 	if laptop.catchUp(nas); !laptop.chunks.Has(edit.Chunks[0]) {
 		t.Error("the laptop has not fetched the attachment")

@@ -24,7 +24,7 @@ func TestAHeldAttachmentThatRelease040PurgedIsNotNeededWhileLocked(t *testing.T)
 	if !nas.summaries.CheckpointDue() {
 		t.Fatal("the device would not replace that checkpoint by itself")
 	}
-	nas.aside.WriteCheckpoint()
+	nas.background.WriteCheckpoint()
 	if nas.Lock(); len(nas.acks.StillNeeded(made)) != 0 {
 		t.Error("a locked device counts the purged file as needed")
 	}

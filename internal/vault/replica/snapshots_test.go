@@ -36,7 +36,7 @@ func TestAnErasedEditIsStillDatedByItsArrival(t *testing.T) {
 	origin := records.Origin{Author: edit.Author, Seq: edit.Seq, Rev: edit.Hash, Time: edit.Time + local.Day.Milliseconds()}
 	before := laptop.timeline.MadeAt(origin)
 	laptop.Replica.state.Purge = 1
-	laptop.aside.WriteCheckpoint()
+	laptop.background.WriteCheckpoint()
 	if laptop.Upkeep(false); laptop.local.Graph.Get(edit.Hash) != nil {
 		t.Fatal("the edit is not erased")
 	}

@@ -3,25 +3,19 @@ package replica
 import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/vault/compaction/basis"
-	"keystead.example/keystead/internal/vault/compaction/summary"
-	"keystead.example/keystead/internal/vault/content/current"
-	"keystead.example/keystead/internal/vault/content/readback"
+	"keystead.example/keystead/internal/vault/compaction"
+	"keystead.example/keystead/internal/vault/content"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/letters"
 	"keystead.example/keystead/internal/vault/local"
-	"keystead.example/keystead/internal/vault/members/removal"
-	"keystead.example/keystead/internal/vault/members/strangers"
 	"keystead.example/keystead/internal/vault/old/repair"
-	"keystead.example/keystead/internal/vault/peering/acks"
-	"keystead.example/keystead/internal/vault/peering/hearing"
-	"keystead.example/keystead/internal/vault/peering/meeting"
-	"keystead.example/keystead/internal/vault/peering/peers"
-	"keystead.example/keystead/internal/vault/recovery/rollback"
-	"keystead.example/keystead/internal/vault/servers/boxes"
-	"keystead.example/keystead/internal/vault/servers/places"
-	"keystead.example/keystead/internal/vault/servers/unread"
+	"keystead.example/keystead/internal/vault/peering"
+	"keystead.example/keystead/internal/vault/peers"
+	"keystead.example/keystead/internal/vault/removal"
+	"keystead.example/keystead/internal/vault/servers"
 	"keystead.example/keystead/internal/vault/timeline"
 	"keystead.example/keystead/internal/vault/txn"
+	"keystead.example/keystead/internal/vault/wanted"
 )
 
 // state is the anti-rollback state. Its size follows the number of devices and
@@ -31,19 +25,19 @@ type state struct {
 	local.Standing
 	peers.StoredPeers
 	timeline.StoredAge
-	places.StoredVisits
-	boxes.StoredBoxes
-	unread.StoredUnread
-	strangers.StoredOutsiders
-	basis.StoredDebts
-	current.StoredCounts
-	rollback.StoredCounters
-	acks.StoredSeal
+	servers.StoredVisits
+	servers.StoredBoxes
+	servers.StoredUnread
+	letters.StoredOutsiders
+	content.StoredDebts
+	content.StoredCounts
+	peering.StoredCounters
+	peering.StoredSeal
 	removal.StoredJudgement
-	meeting.StoredStrangers
+	letters.StoredStrangers
 	repair.StoredHoles
-	summary.StoredFailure
-	readback.StoredPatrol
+	compaction.StoredFailure
+	wanted.StoredPatrol
 
 	// Introduced says that the store has an introduction.
 	Introduced bool `cbor:"51,keyasint,omitempty"`
@@ -58,14 +52,14 @@ type state struct {
 const stateLayout, oldestLayout = format.Protocol, 2
 
 func (s *state) makeMaps() {
-	s.Peers, s.Boxes = map[format.DeviceID]*peers.Kept{}, map[wire.Name]*boxes.Box{}
+	s.Peers, s.Boxes = map[format.DeviceID]*peers.Kept{}, map[wire.Name]*servers.Box{}
 }
 
 func (r *Replica) saveState() {
 	r.countRecords()
 	if head := r.local.Graph.Head(); head != r.state.Head {
 		r.state.Head = head
-		r.tx.Trace().Frontier = hearing.TraceRefs(r.local.Graph.Frontier())
+		r.tx.Trace().Frontier = peering.TraceRefs(r.local.Graph.Frontier())
 	}
 	data := format.Encode(r.storedState())
 	r.tx.Put(kv.Meta, local.StateKey, data)

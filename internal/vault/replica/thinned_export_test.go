@@ -1,8 +1,8 @@
 package replica
 
 import (
-	"keystead.example/keystead/internal/vault/compaction/summary"
-	"keystead.example/keystead/internal/vault/content/replay"
+	"keystead.example/keystead/internal/vault/compaction"
+	"keystead.example/keystead/internal/vault/content"
 )
 
 // HideOldValues signs a checkpoint that has only the latest old values, and says that it has all.
@@ -10,7 +10,7 @@ func (r *Replica) HideOldValues() {
 	state, err := r.Records()
 	r.tx.Fail(err)
 	state.KeepFormerDepth()
-	h, chunks := r.summaries.DraftCheckpoint(&summary.Scope{Frontier: r.local.Graph.Frontier(), Result: replay.Result{State: state}})
+	h, chunks := r.summaries.DraftCheckpoint(&compaction.Scope{Frontier: r.local.Graph.Frontier(), Replayed: content.Replayed{State: state}})
 	for id, data := range chunks {
 		r.checkpoints.StoreChunk(id, data)
 	}

@@ -18,7 +18,6 @@ import (
 	"keystead.example/keystead/internal/vault/records/codec"
 	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/records/transfer"
-	"keystead.example/keystead/internal/vault/records/unpurge"
 	"keystead.example/keystead/internal/vault/replica/replicatest"
 )
 
@@ -94,7 +93,7 @@ func (m *purgeModel) picture(d *replicatest.Device, path string) picture {
 	p := picture{path: own, fields: r.Fields, archived: r.Archived, trashed: r.Trashed, conflicts: len(r.Conflicts) > 0}
 	for _, f := range r.Files {
 		file, err := s.File(path, f.Name)
-		if m.OK(err); slices.ContainsFunc(file.Chunks, func(h format.Hash) bool { return !d.Stock.HoldsChunk(h) }) {
+		if m.OK(err); slices.ContainsFunc(file.Chunks, func(h format.Hash) bool { return !d.Wanted.HoldsChunk(h) }) {
 			m.failf("%s lacks part of %s", path, f.Name)
 		}
 	}
@@ -150,7 +149,7 @@ func (m *purgeModel) edit(d *replicatest.Device) {
 	case "attach":
 		// Its size tells it from the others.
 		m.values++
-		file, failure := codec.Seal(bytes.NewReader(make([]byte, m.values)), m.bytes, func(chunk []byte) error { d.Stock.PutChunk(chunk); return nil })
+		file, failure := codec.Seal(bytes.NewReader(make([]byte, m.values)), m.bytes, func(chunk []byte) error { d.Wanted.PutChunk(chunk); return nil })
 		m.OK(failure)
 		draft, err = edit.Attach(s, m.Wall, m.bytes, path, "scan", file)
 	case "import": // which takes the ID of a purged record with that path
@@ -180,7 +179,7 @@ func (m *purgeModel) purge(d *replicatest.Device, path string) *purge {
 
 func (m *purgeModel) checkpoint(d *replicatest.Device) {
 	m.note(d, "writes any checkpoint that is due")
-	d.Aside.WriteCheckpoint()
+	d.Background.WriteCheckpoint()
 	d.Step()
 }
 
@@ -206,12 +205,12 @@ func (m *purgeModel) makeFinal(d *replicatest.Device) {
 }
 
 // undo returns the records that came back.
-func (m *purgeModel) undo(d *replicatest.Device, u unpurge.Unpurging) (back []picture) {
+func (m *purgeModel) undo(d *replicatest.Device, u transfer.Unpurging) (back []picture) {
 	m.note(d, "undo --paper, with --since:", u.Leaves != nil)
 	before := m.state(d).List(true)
 	vanished, damaged, err := d.Past.Vanished(m.Paper, slices.Values(d.AtticFiles))
 	m.OK(err)
-	u.Secret, u.Holds = []byte("secret"), d.Stock.HoldsChunk
+	u.Secret, u.Holds = []byte("secret"), d.Wanted.HoldsChunk
 	draft, found, err := vanished.Unpurge(m.Wall, m.bytes, u)
 	m.OK(err)
 	m.try(d, draft, nil)
@@ -231,7 +230,7 @@ func (m *purgeModel) undoAll(d *replicatest.Device) {
 	for _, r := range m.state(d).List(true) {
 		taken[r.Path] = !r.Trashed
 	}
-	back := m.undo(d, unpurge.Unpurging{})
+	back := m.undo(d, transfer.Unpurging{})
 	var due []*purge
 	for _, p := range slices.Backward(m.purges) {
 		if p.heard[d] && !p.back[d] && !p.final[d] {
@@ -315,7 +314,7 @@ func (m *purgeModel) theft(thief, owner *replicatest.Device, path string) {
 	m.checkpoint(thief)
 	p := m.purge(thief, path)
 	m.meet(thief, owner)
-	back := m.undo(owner, unpurge.Unpurging{Leaves: func(o records.Origin) bool { return o.Time > since }})
+	back := m.undo(owner, transfer.Unpurging{Leaves: func(o records.Origin) bool { return o.Time > since }})
 	for _, other := range m.purges[:len(m.purges)-1] {
 		want.all = slices.DeleteFunc(want.all, func(s string) bool { return slices.Contains(other.all, s) }) // It is that purge's to give back.
 	}
@@ -385,7 +384,7 @@ func (m *purgeModel) checkBytes(d *replicatest.Device) {
 			}
 		}
 	}
-	if d.Final.StoresFinalHistory() {
+	if d.Horizon.StoresFinalHistory() {
 		m.failf("%s says that it has final history still", d.Keys.Identity.Name)
 	}
 }
@@ -413,7 +412,7 @@ func TestEachPurgeGivesBackItsRecordOnce(t *testing.T) {
 			}
 			for _, d := range m.devices {
 				m.undoAll(d)
-				if again := m.undo(d, unpurge.Unpurging{}); again != nil {
+				if again := m.undo(d, transfer.Unpurging{}); again != nil {
 					m.failf("%+v came back twice", again)
 				}
 			}

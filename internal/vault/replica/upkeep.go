@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/reports/findings"
-	"keystead.example/keystead/internal/vault/reports/status"
+	"keystead.example/keystead/internal/vault/findings"
+	"keystead.example/keystead/internal/vault/status"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -58,7 +58,7 @@ func (r *Replica) Upkeep(fetching bool) (waiting bool) {
 	r.repairer.SearchOldValues()
 	r.eraser.UpgradeLine()
 	r.tx.Fail(r.repairer.ReserveOldRestores())
-	if !r.aside.HoldsUpErasing() {
+	if !r.background.HoldsUpErasing() {
 		r.eraser.EraseHistory()
 		r.eraser.ShedSnapshots()
 	}

@@ -7,12 +7,12 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/members/trust"
-	"keystead.example/keystead/internal/vault/peering/mail"
-	"keystead.example/keystead/internal/vault/peering/peers"
+	"keystead.example/keystead/internal/vault/findings"
+	"keystead.example/keystead/internal/vault/mail"
+	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/records/codec"
 	"keystead.example/keystead/internal/vault/records/edit"
-	"keystead.example/keystead/internal/vault/reports/findings"
+	"keystead.example/keystead/internal/vault/trust"
 )
 
 // More of the Observer's methods that these tests reach.
@@ -75,13 +75,13 @@ func TestALaterVersionStopsADeviceUntilItsWriterIsRemoved(t *testing.T) {
 			laptop.ok(err)
 			_, err = laptop.Save(draft)
 			laptop.ok(err)
-			if laptop.aside.WriteCheckpoint(); len(laptop.checkpoints.All()) > 0 || laptop.status.Unread().Newer == 0 {
+			if laptop.background.WriteCheckpoint(); len(laptop.checkpoints.All()) > 0 || laptop.status.Unread().Newer == 0 {
 				t.Error("the laptop has written a checkpoint, or does not warn")
 			}
 
 			laptop.ok(laptop.Remove(phone.local.ID))
 			laptop.Upkeep(false)
-			if laptop.aside.WriteCheckpoint(); laptop.saysOutdated() || len(laptop.checkpoints.All()) == 0 || laptop.status.Unread().Newer > 0 {
+			if laptop.background.WriteCheckpoint(); laptop.saysOutdated() || len(laptop.checkpoints.All()) == 0 || laptop.status.Unread().Newer > 0 {
 				t.Error("a removed device still holds the laptop up")
 			}
 			if phone.tell(laptop, letter) == nil || laptop.saysOutdated() {
@@ -107,10 +107,10 @@ func TestAnOutdatedDeviceErasesNothing(t *testing.T) {
 	phone := laptop.pair("phone", nil)
 	edit := laptop.set("bank", "old")
 	laptop.Replica.state.Purge = 1
-	laptop.aside.WriteCheckpoint()
+	laptop.background.WriteCheckpoint()
 	phone.take(laptop)
 	for _, h := range laptop.checkpoints.All()[0].EssentialChunks() {
-		phone.stock.PutChunk(laptop.local.ReadChunk(h))
+		phone.wanted.PutChunk(laptop.local.ReadChunk(h))
 	}
 	phone.Upkeep(false)
 	phone.greet(laptop)

@@ -1,91 +1,71 @@
 package replica
 
 import (
-	"keystead.example/keystead/internal/vault/compaction/attic"
-	"keystead.example/keystead/internal/vault/compaction/basis"
-	"keystead.example/keystead/internal/vault/compaction/erase"
-	"keystead.example/keystead/internal/vault/compaction/final"
-	"keystead.example/keystead/internal/vault/compaction/past"
-	"keystead.example/keystead/internal/vault/compaction/summary"
-	"keystead.example/keystead/internal/vault/content/aside"
-	"keystead.example/keystead/internal/vault/content/chunks"
-	"keystead.example/keystead/internal/vault/content/current"
-	"keystead.example/keystead/internal/vault/content/readback"
-	"keystead.example/keystead/internal/vault/content/stock"
-	"keystead.example/keystead/internal/vault/members/keys"
-	"keystead.example/keystead/internal/vault/members/removal"
-	"keystead.example/keystead/internal/vault/members/strangers"
-	"keystead.example/keystead/internal/vault/members/trust"
+	"keystead.example/keystead/internal/vault/carried"
+	"keystead.example/keystead/internal/vault/checkpoint"
+	"keystead.example/keystead/internal/vault/compaction"
+	"keystead.example/keystead/internal/vault/content"
+	"keystead.example/keystead/internal/vault/erase"
+	"keystead.example/keystead/internal/vault/findings"
+	"keystead.example/keystead/internal/vault/keys"
+	"keystead.example/keystead/internal/vault/letters"
+	"keystead.example/keystead/internal/vault/local"
+	"keystead.example/keystead/internal/vault/mail"
 	"keystead.example/keystead/internal/vault/old/migrate"
 	"keystead.example/keystead/internal/vault/old/repair"
-	"keystead.example/keystead/internal/vault/peering/acks"
-	"keystead.example/keystead/internal/vault/peering/branches"
-	"keystead.example/keystead/internal/vault/peering/contact"
-	"keystead.example/keystead/internal/vault/peering/envelopes"
-	"keystead.example/keystead/internal/vault/peering/hearing"
-	"keystead.example/keystead/internal/vault/peering/joining"
-	"keystead.example/keystead/internal/vault/peering/letters"
-	"keystead.example/keystead/internal/vault/peering/mail"
-	"keystead.example/keystead/internal/vault/peering/meeting"
-	"keystead.example/keystead/internal/vault/peering/offers"
-	"keystead.example/keystead/internal/vault/peering/peers"
-	"keystead.example/keystead/internal/vault/peering/statements"
-	"keystead.example/keystead/internal/vault/recovery/backup"
-	"keystead.example/keystead/internal/vault/recovery/carried"
-	"keystead.example/keystead/internal/vault/recovery/rejoin"
-	"keystead.example/keystead/internal/vault/recovery/rollback"
-	"keystead.example/keystead/internal/vault/reports/alarms"
-	"keystead.example/keystead/internal/vault/reports/findings"
-	"keystead.example/keystead/internal/vault/reports/status"
-	"keystead.example/keystead/internal/vault/servers/boxes"
-	"keystead.example/keystead/internal/vault/servers/editions"
-	"keystead.example/keystead/internal/vault/servers/places"
-	"keystead.example/keystead/internal/vault/servers/unread"
+	"keystead.example/keystead/internal/vault/peering"
+	"keystead.example/keystead/internal/vault/peers"
+	"keystead.example/keystead/internal/vault/recovery"
+	"keystead.example/keystead/internal/vault/removal"
+	"keystead.example/keystead/internal/vault/servers"
+	"keystead.example/keystead/internal/vault/status"
 	"keystead.example/keystead/internal/vault/timeline"
+	"keystead.example/keystead/internal/vault/trust"
+	"keystead.example/keystead/internal/vault/wanted"
 )
 
 // views are the parts as the layers above see them: without what only the replica may change.
 type views struct {
 	Keys       keys.View
-	Chunks     chunks.View
+	Chunks     local.ChunksView
 	Findings   findings.View
 	Peers      peers.View
 	Trust      trust.View
-	Attic      attic.View
-	Editions   editions.View
+	Attic      checkpoint.AtticView
+	Editions   servers.EditionsView
 	Timeline   timeline.View
 	Carried    carried.View
 	Gate       *mail.Gate
-	Places     places.View
-	Envelopes  envelopes.View
-	Boxes      boxes.View
-	Unread     unread.View
-	Strangers  strangers.View
-	Basis      basis.View
-	Current    current.View
-	Stock      stock.View
-	Readback   readback.View
-	Contact    contact.View
-	Newcomers  joining.View
-	Branches   branches.View
-	Alarms     alarms.View
-	Rollback   rollback.View
-	Statements statements.View
-	Final      final.View
-	Acks       acks.View
-	Offers     *offers.Offers
+	Places     servers.PlacesView
+	Envelopes  letters.EnvelopesView
+	Boxes      servers.BoxesView
+	Unread     servers.UnreadView
+	Strangers  letters.StrangersView
+	Basis      content.BasisView
+	Current    content.CurrentView
+	Wanted     wanted.ChunksView
+	Readback   wanted.ReadbackView
+	Contact    peering.ContactView
+	Newcomers  peering.JoiningView
+	Branches   mail.BranchesView
+	Alarms     peering.AlarmsView
+	Rollback   peering.RollbackView
+	Statements peering.StatementsView
+	Horizon    erase.HorizonView
+	Acks       peering.AcksView
+	Offers     *letters.Offers
 	Removals   removal.View
-	Listener   hearing.View
-	Letters    letters.View
-	Meeting    meeting.View
+	Listener   peering.ListenerView
+	Letters    letters.WriterView
+	Meeting    letters.MeetingView
 	Reporter   *status.Reporter
-	Auditor    backup.View
-	Eraser     erase.View
-	Past       *past.Reader
-	Rejoiner   rejoin.View
+	Auditor    recovery.AuditorView
+	Eraser     erase.EraserView
+	Past       *erase.Past
+	Rejoiner   recovery.RejoinerView
 	Repairer   repair.View
-	Summaries  summary.View
-	Aside      aside.View
+	Summaries  compaction.WriterView
+	Background compaction.BackgroundView
 	Migrator   migrate.View
 }
 
@@ -108,7 +88,7 @@ func viewsOf(r *Replica) views {
 		Strangers:  r.strangers,
 		Basis:      r.basis,
 		Current:    r.current,
-		Stock:      r.stock,
+		Wanted:     r.wanted,
 		Readback:   r.readback,
 		Contact:    r.contact,
 		Newcomers:  r.joining,
@@ -116,7 +96,7 @@ func viewsOf(r *Replica) views {
 		Alarms:     r.alarms,
 		Rollback:   r.rollback,
 		Statements: r.statements,
-		Final:      r.final,
+		Horizon:    r.horizon,
 		Acks:       r.acks,
 		Offers:     r.offers,
 		Removals:   r.removals,
@@ -130,7 +110,7 @@ func viewsOf(r *Replica) views {
 		Rejoiner:   r.rejoiner,
 		Repairer:   r.repairer,
 		Summaries:  r.summaries,
-		Aside:      r.aside,
+		Background: r.background,
 		Migrator:   r.migrator,
 	}
 }

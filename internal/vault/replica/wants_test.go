@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/peering/peers"
+	"keystead.example/keystead/internal/vault/peers"
 )
 
 func numbered(from, to int) (chunks []format.Hash) {
@@ -19,7 +19,7 @@ func numbered(from, to int) (chunks []format.Hash) {
 func stocked(t *testing.T, room int64, held, missing []format.Hash) *Replica {
 	r := firstFolder(t).Replica
 	r.local.Room = func() int64 { return room }
-	r.stock.ForgetRoom()
+	r.wanted.ForgetRoom()
 	for _, h := range held {
 		r.chunks.NoteStored(h, 1)
 	}
@@ -60,7 +60,7 @@ func TestLostChunksHideNoOthers(t *testing.T) {
 			if !asked {
 				t.Errorf("beside %d lost chunks, with room for %d bytes, the good one is never asked for", count, room)
 			}
-			if p := hear(t, holder, stocked(t, room, good, lost), 0); p.Supplied == 0 || holder.stock.MayHaveChunks(p) {
+			if p := hear(t, holder, stocked(t, room, good, lost), 0); p.Supplied == 0 || holder.wanted.MayHaveChunks(p) {
 				t.Errorf("a peer that lacks the same %d chunks is not known to", count)
 			}
 		}
@@ -83,7 +83,7 @@ func TestRoomIsCountedByOfferedSizes(t *testing.T) {
 	for _, h := range chunks {
 		items = append(items, format.Item{ID: h, Kind: format.ChunkItem, Size: 10})
 	}
-	if asked, fit := len(r.stock.MissingChunks()), len(r.stock.ThatFit(items)); asked != 100 || fit != 6 {
+	if asked, fit := len(r.wanted.MissingChunks()), len(r.wanted.ThatFit(items)); asked != 100 || fit != 6 {
 		t.Fatalf("%d chunks are asked for, and %d fetched", asked, fit)
 	}
 }

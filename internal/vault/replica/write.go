@@ -7,11 +7,11 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/compaction/summary"
+	"keystead.example/keystead/internal/vault/compaction"
 	"keystead.example/keystead/internal/vault/local"
-	"keystead.example/keystead/internal/vault/members/trust"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/recovery/rejoin"
+	"keystead.example/keystead/internal/vault/recovery"
+	"keystead.example/keystead/internal/vault/trust"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -106,7 +106,7 @@ func (r *Replica) save(draft records.Draft) (format.Hash, error) {
 		}
 	}
 	if len(draft.Bodies) > 0 && !draft.Purges && !draft.Leaves && !draft.Stays && r.summaries.IsNearlyTooLarge() {
-		return format.Hash{}, summary.ErrFull
+		return format.Hash{}, compaction.ErrFull
 	}
 	if _, stranded := r.strandedEnd(); stranded && draft.Purges {
 		return format.Hash{}, errPurgeBeforeRefill
@@ -133,7 +133,7 @@ func (r *Replica) saveAs(draft records.Draft, op *format.Op) (last format.Hash, 
 		r.tx.MarkIf(held > 0, txn.Upkeep)                          // This may settle the last of them.
 		r.tx.MarkIf(len(r.current.State().Void()) > 0, txn.Upkeep) // A device that only syncs does not merge, and so cannot sweep.
 	}
-	if lost := r.stock.MissingAmong(draft.GivesUp); draft.Leaves || draft.Stays || len(lost) > 0 {
+	if lost := r.wanted.MissingAmong(draft.GivesUp); draft.Leaves || draft.Stays || len(lost) > 0 {
 		op = new(*cmp.Or(op, &format.Op{}))
 		op.Leaves, op.Stays, op.GivesUp = draft.Leaves, draft.Stays, lost
 	}
@@ -183,10 +183,10 @@ func (r *Replica) sign(h format.Header) (*format.Revision, error) { return r.wri
 
 func (r *Replica) writingKey() format.KeyID { return *r.writeKey }
 
-func (r *Replica) secrets() rejoin.Secrets { return r.asSelf().secrets() }
+func (r *Replica) secrets() recovery.Secrets { return r.asSelf().secrets() }
 
-func (w writer) secrets() rejoin.Secrets {
-	return rejoin.Secrets{
+func (w writer) secrets() recovery.Secrets {
+	return recovery.Secrets{
 		ID:     w.id,
 		Open:   w.author.Open,
 		Derive: func(label string) crypt.Secret { return w.author.Seed.Derive(label) },

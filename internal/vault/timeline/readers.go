@@ -5,12 +5,12 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/compaction/checkpoint"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/members/keys"
-	"keystead.example/keystead/internal/vault/members/membership"
+	"keystead.example/keystead/internal/vault/keys"
+	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/records/exposure"
+	"keystead.example/keystead/internal/vault/records/transfer"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -24,7 +24,7 @@ type unaware struct {
 }
 
 // Readers says, for each removed device, until when it could read. A second Reader has what this device cannot tell.
-func (tl *Timeline) Readers() (readers []exposure.Reader) {
+func (tl *Timeline) Readers() (readers []transfer.Reader) {
 	doubt := tl.doubter()
 	for _, m := range tl.trust.Roster().Members {
 		removals, until := tl.shutOut(m)
@@ -33,14 +33,14 @@ func (tl *Timeline) Readers() (readers []exposure.Reader) {
 		}
 		notes, after := tl.unawareOf(m.ID, removals, until)
 		exact := tl.unerased(removals)
-		sure := exposure.Reader{
+		sure := transfer.Reader{
 			ID: m.ID, Name: m.Name, Until: until,
 			Read: func(o records.Origin) bool {
 				// No note is kept where the dates say as much.
 				return o.Author == m.ID || !after[o.Rev] && (exact || covers(notes, o.Author, o.Seq) || tl.MadeAt(o) <= until)
 			},
 			Late: func(date int64) bool {
-				return slices.ContainsFunc(notes, func(u unaware) bool { return u.To != 0 && u.From-exposure.DraftTime <= date && date <= u.To })
+				return slices.ContainsFunc(notes, func(u unaware) bool { return u.To != 0 && u.From-transfer.DraftTime <= date && date <= u.To })
 			},
 		}
 		if readers = append(readers, sure); !exact && doubt != nil {

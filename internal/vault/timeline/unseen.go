@@ -5,9 +5,9 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/compaction/checkpoint"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/records/exposure"
+	"keystead.example/keystead/internal/vault/records/transfer"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -57,12 +57,12 @@ func (tl *Timeline) noteUnseen(next *checkpoint.Checkpoint) {
 
 // doubter returns what turns a removed device's Reader into one for the unseen history, or nil if there is none.
 // Any edit there may be by a device that had not heard, unless its author had signed a removal by then.
-func (tl *Timeline) doubter() func(exposure.Reader, []*format.Revision) exposure.Reader {
+func (tl *Timeline) doubter() func(transfer.Reader, []*format.Revision) transfer.Reader {
 	until, tops := tl.unseenHistory()
 	if until == 0 {
 		return nil
 	}
-	return func(r exposure.Reader, removals []*format.Revision) exposure.Reader {
+	return func(r transfer.Reader, removals []*format.Revision) transfer.Reader {
 		r.Unsure = true
 		r.Late = func(date int64) bool { return date <= until }
 		r.Read = func(o records.Origin) bool {

@@ -2,7 +2,7 @@ package timeline
 
 import (
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/records/exposure"
+	"keystead.example/keystead/internal/vault/records/transfer"
 )
 
 // View is all that the layers above the replica may call of the Timeline.
@@ -12,5 +12,5 @@ type View interface {
 	MadeBy(o records.Origin) int64
 	SeenBy(o records.Origin) int64
 	Now() int64
-	Readers() []exposure.Reader
+	Readers() []transfer.Reader
 }

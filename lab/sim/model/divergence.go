@@ -5,9 +5,9 @@ import (
 
 	"keystead.example/keystead/internal/labhook"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/members/membership"
-	"keystead.example/keystead/internal/vault/reports/findings"
+	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/lab/sim/env"
 )
 

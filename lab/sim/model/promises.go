@@ -10,8 +10,8 @@ import (
 	"keystead.example/keystead/internal/labhook"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/reports/findings"
 	"keystead.example/keystead/lab/sim/env"
 )
 

@@ -12,7 +12,7 @@ import (
 	"keystead.example/keystead/internal/labhook"
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/vault/reports/findings"
+	"keystead.example/keystead/internal/vault/findings"
 )
 
 // Passphrase is that of each device.

@@ -15,8 +15,8 @@ import (
 	"keystead.example/keystead/internal/sync/schedule/link"
 	"keystead.example/keystead/internal/sync/schedule/peer"
 	"keystead.example/keystead/internal/sync/schedule/tuning"
-	"keystead.example/keystead/internal/vault/content/chunks"
-	"keystead.example/keystead/internal/vault/members/membership"
+	"keystead.example/keystead/internal/vault/local"
+	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
@@ -32,7 +32,7 @@ type Downloader struct {
 	Paused bool
 
 	lanes    [link.Lanes]lane
-	partials *chunks.Partials // nil until needed
+	partials *local.PartialChunks // nil until needed
 	// Whole chunks gather in memory, so that an attachment costs few writes. They and partials are stored at KeepAt.
 	arrived      []arrival
 	KeepAt       time.Duration
@@ -199,7 +199,7 @@ func (dn *Downloader) Download() {
 		if l.source != nil && (dn.replica.Self().Standing() == membership.Removed || !dn.hasMore(l.source.Peer, kind)) {
 			l.release()
 		}
-		if dn.replica.Self().Standing() != membership.Removed && (kind == link.PageLane && behind || kind == link.ChunkLane && len(dn.replica.Stock.MissingChunks()) > 0) {
+		if dn.replica.Self().Standing() != membership.Removed && (kind == link.PageLane && behind || kind == link.ChunkLane && len(dn.replica.Wanted.MissingChunks()) > 0) {
 			dn.fill(kind)
 		}
 	}
@@ -210,7 +210,7 @@ func (dn *Downloader) Download() {
 	dn.trials, dn.scouting = clock.Retry{}, scouting{}
 	if len(dn.arrived) > 0 {
 		dn.clock.Sooner(&dn.KeepAt, 0)
-	} else if dn.partials != nil && !behind && len(dn.replica.Stock.MissingChunks()) == 0 {
+	} else if dn.partials != nil && !behind && len(dn.replica.Wanted.MissingChunks()) == 0 {
 		dn.partials.Clear()
 	}
 	if dn.reviewDue {
@@ -275,7 +275,7 @@ func (dn *Downloader) giveUp(kind int) {
 // hasMore reports whether a peer may have something for a lane.
 func (dn *Downloader) hasMore(p *peer.Peer, kind int) bool {
 	if kind == link.ChunkLane {
-		return dn.replica.Stock.MayHaveChunks(p.Known)
+		return dn.replica.Wanted.MayHaveChunks(p.Known)
 	}
 	awaitsSnapshot := (dn.lanes[link.ChunkLane].source != nil || len(dn.arrived) > 0) && dn.replica.Basis.AwaitsSnapshotOf(p.Known)
 	return dn.peers.MustFetchFrom(p) && !awaitsSnapshot
@@ -364,7 +364,7 @@ func (dn *Downloader) ask(kind int) bool {
 // urgentChunksCanCome reports whether chunks that nobody waits for must make way for
 // others. Those that no source has, as with a lost attachment, hold up nothing.
 func (dn *Downloader) urgentChunksCanCome(current *peer.Source) bool {
-	return slices.ContainsFunc(dn.replica.Stock.MissingChunks(), dn.replica.Chunks.Deferred) &&
+	return slices.ContainsFunc(dn.replica.Wanted.MissingChunks(), dn.replica.Chunks.Deferred) &&
 		(dn.mayGiveUrgent(current) || slices.ContainsFunc(dn.candidates(link.ChunkLane), dn.mayGiveUrgent))
 }
 
@@ -373,7 +373,7 @@ func (dn *Downloader) mayGiveUrgent(src *peer.Source) bool {
 	p := src.Peer
 	unasked := func(h format.Hash) bool { return !dn.replica.Chunks.Deferred(h) && !p.AskedFor[h] }
 	return !dn.probablyGone(src) && (len(dn.neededChunks(src.Offer(link.ChunkLane), true)) > 0 ||
-		!src.Deposit && dn.replica.Stock.HasChunksFor(p.Known) && slices.ContainsFunc(dn.replica.Stock.MissingChunks(), unasked))
+		!src.Deposit && dn.replica.Wanted.HasChunksFor(p.Known) && slices.ContainsFunc(dn.replica.Wanted.MissingChunks(), unasked))
 }
 
 // drips reports whether a source is slower than any link, although this device's has room.
@@ -415,7 +415,7 @@ func (dn *Downloader) neededChunks(offer *exchange.Offer, urgent bool) []format.
 	})
 }
 
-func (dn *Downloader) partial() *chunks.Partials {
+func (dn *Downloader) partial() *local.PartialChunks {
 	if dn.partials == nil {
 		dn.partials = dn.replica.Chunks.LoadPartials()
 	}
@@ -428,7 +428,7 @@ func (dn *Downloader) pull(kind int) {
 	if kind == link.ChunkLane {
 		purpose = format.PullChunks
 		l.source.Peer.AskedFor, l.source.Lacked = map[format.Hash]bool{}, nil
-		for _, h := range dn.replica.Stock.MissingChunks() {
+		for _, h := range dn.replica.Wanted.MissingChunks() {
 			l.source.Peer.AskedFor[h] = true
 		}
 	}

@@ -12,7 +12,7 @@ import (
 	"keystead.example/keystead/internal/sync/schedule/link"
 	"keystead.example/keystead/internal/sync/schedule/peer"
 	"keystead.example/keystead/internal/sync/schedule/tuning"
-	"keystead.example/keystead/internal/vault/content/chunks"
+	"keystead.example/keystead/internal/vault/local"
 )
 
 // AwaitsTurn reports whether an author has just told this device to wait.
@@ -27,7 +27,7 @@ func (dn *Downloader) candidates(kind int) (sources []*peer.Source) {
 		if !dn.hasMore(p, kind) {
 			continue
 		}
-		if kind == link.ChunkLane && !dn.replica.Stock.HasChunksFor(p.Known) {
+		if kind == link.ChunkLane && !dn.replica.Wanted.HasChunksFor(p.Known) {
 			if dn.AwaitsTurn() {
 				continue
 			}
@@ -168,7 +168,7 @@ func (dn *Downloader) failPeer(kind int) {
 	src := dn.lanes[kind].source
 	if kind == link.ChunkLane {
 		src.Peer.Stretch++
-		if int(src.Peer.Stretch) < chunks.Stretches(len(dn.replica.Stock.MissingChunks())) {
+		if int(src.Peer.Stretch) < local.ChunkStretches(len(dn.replica.Wanted.MissingChunks())) {
 			return // It has yet to be asked for the rest.
 		}
 		src.Peer.Stretch = 0
@@ -184,7 +184,7 @@ func (dn *Downloader) failPeer(kind int) {
 // excuse ends the wait of a source that had none of the chunks it was asked for, once others are missing. A newcomer
 // asks while pages still come, and the early ones may name only chunks that have been erased since.
 func (dn *Downloader) excuse(src *peer.Source) {
-	if src.Lacked != nil && slices.ContainsFunc(dn.replica.Stock.MissingChunks(), func(h format.Hash) bool { return !src.Lacked[h] }) {
+	if src.Lacked != nil && slices.ContainsFunc(dn.replica.Wanted.MissingChunks(), func(h format.Hash) bool { return !src.Lacked[h] }) {
 		src.Fails[link.ChunkLane], src.Retry[link.ChunkLane], src.Lacked = 0, clock.Retry{}, nil
 	}
 }
@@ -196,7 +196,7 @@ func (dn *Downloader) NextChunkPull(p *peer.Peer) (at time.Duration) {
 			at = retry
 		}
 	}
-	if at == 0 || len(dn.replica.Stock.MissingChunks()) == 0 || !dn.hasMore(p, link.ChunkLane) || !dn.replica.Stock.HasChunksFor(p.Known) {
+	if at == 0 || len(dn.replica.Wanted.MissingChunks()) == 0 || !dn.hasMore(p, link.ChunkLane) || !dn.replica.Wanted.HasChunksFor(p.Known) {
 		return 0
 	}
 	return at
@@ -279,7 +279,7 @@ func (dn *Downloader) considerOthers(kind int) {
 	dn.trials.BackOff(dn.clock.Now, tuning.FirstTrial, tuning.RarestTrial)
 	l.trialAt = dn.trials.At
 	others := slices.DeleteFunc(dn.candidates(kind), func(src *peer.Source) bool {
-		unlikely := dn.clock.Within(src.Peer.BusyUntil, tuning.HolderWait) || kind == link.ChunkLane && !dn.replica.Stock.HasChunksFor(src.Peer.Known)
+		unlikely := dn.clock.Within(src.Peer.BusyUntil, tuning.HolderWait) || kind == link.ChunkLane && !dn.replica.Wanted.HasChunksFor(src.Peer.Known)
 		return src == current || unlikely || src.Deposit && len(dn.needed(src, kind)) == 0 || !src.Deposit && src.Peer.Presence != peer.Here
 	})
 	if len(others) == 0 {

@@ -7,8 +7,8 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/schedule/link"
 	"keystead.example/keystead/internal/sync/schedule/tuning"
-	"keystead.example/keystead/internal/vault/members/trust"
-	"keystead.example/keystead/internal/vault/peering/offers"
+	"keystead.example/keystead/internal/vault/letters"
+	"keystead.example/keystead/internal/vault/trust"
 )
 
 // Urgent acts say who a letter's sender is, and who has been removed. An admission holds a post-quantum key, so
@@ -39,7 +39,7 @@ type briefing struct {
 // UrgentActs returns the urgent acts for a letter, and notes that its readers have been sent them.
 func (t *Table) UrgentActs(on Occasion, readers ...*Peer) []*format.Revision {
 	acts := t.replica.Offers.UrgentActs(Known(readers...))
-	if len(offers.Within(acts, trust.ActSize, tuning.FreeActs)) == len(acts) {
+	if len(letters.Within(acts, trust.ActSize, tuning.FreeActs)) == len(acts) {
 		return acts // A plain removal costs little, so it rides in every letter.
 	}
 	due := plainRemovals(acts)

@@ -69,7 +69,7 @@ func (t *Table) Outstanding(p *Peer) bool {
 	if t.replica.IsRestored() || p.Known.Stated.Restored || p.Unread > p.Known.Stated.Counter {
 		return true
 	}
-	return t.Owes(p) || t.MustFetchFrom(p) || len(t.replica.Stock.MissingChunks()) > 0 && t.replica.Stock.HasChunksFor(p.Known)
+	return t.Owes(p) || t.MustFetchFrom(p) || len(t.replica.Wanted.MissingChunks()) > 0 && t.replica.Wanted.HasChunksFor(p.Known)
 }
 
 // Expect notes that a peer has been sent something that it should answer.

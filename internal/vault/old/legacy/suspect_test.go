@@ -8,7 +8,6 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/records/copying"
 	"keystead.example/keystead/internal/vault/records/edit"
 )
 
@@ -256,7 +255,7 @@ func TestACopyDoesNotUndoAPurgeInASuspectSnapshot(t *testing.T) {
 	s.dormant.fetch(s.thief)
 	s.dormant.fetch(s.owner)
 	s.dormant.purge("shop")
-	draft, _ := copying.Copy(must(records.Load(nil, nil)), original.Raw.Body, copying.How{})
+	draft, _ := edit.Copy(must(records.Load(nil, nil)), original.Raw.Body, edit.HowToCopy{})
 	_, m := (&upgraded{past: s.past, cuts: s.cuts, seals: []*Seal{s.dormant.seal()}}).merge()
 	state, _, err := m.Begin(nil, []records.Batch{{Original: original.Ref(), Body: draft.Bodies[0].Data}})
 	must(state, err).Complete()

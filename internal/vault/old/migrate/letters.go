@@ -7,8 +7,8 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/mail"
 	"keystead.example/keystead/internal/vault/old/legacy"
-	"keystead.example/keystead/internal/vault/peering/mail"
 )
 
 // A bundle or a deposit of version 1 may hold the only copy of an edit or a removal. This file takes
@@ -41,7 +41,7 @@ func (mg *Migrator) TakeOld(m *mail.Mail) {
 	wanted := slices.Concat(mg.loose.Snapshots(), mg.loose.Attachments())
 	for _, data := range m.Chunks {
 		if len(data) <= format.MaxChunk && slices.Contains(wanted, sha256.Sum256(data)) {
-			mg.stock.PutChunk(data)
+			mg.wanted.PutChunk(data)
 		}
 	}
 	mg.replica.TakeChunks(m)
@@ -102,7 +102,7 @@ func (mg *Migrator) FinishOldLetters() (err error) {
 		mg.SealLoose()
 		return nil
 	}
-	mg.stock.Abandon(slices.Concat(mg.loose.Snapshots(), mg.loose.Attachments()))
+	mg.wanted.Abandon(slices.Concat(mg.loose.Snapshots(), mg.loose.Attachments()))
 	mg.loose = legacy.Seal{}
 	return err
 }

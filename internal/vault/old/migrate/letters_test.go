@@ -4,16 +4,15 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/compaction/attic"
-	"keystead.example/keystead/internal/vault/compaction/checkpoint"
-	"keystead.example/keystead/internal/vault/content/stock"
+	"keystead.example/keystead/internal/vault/carried"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/old/migrate"
-	"keystead.example/keystead/internal/vault/old/seals"
-	"keystead.example/keystead/internal/vault/peering/peers"
-	"keystead.example/keystead/internal/vault/recovery/carried"
+	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/replica/replicatest"
-	"keystead.example/keystead/internal/vault/servers/editions"
+	"keystead.example/keystead/internal/vault/servers"
+	"keystead.example/keystead/internal/vault/trust"
+	"keystead.example/keystead/internal/vault/wanted"
 )
 
 // signer stands in for the replica, and notes what it is asked to sign.
@@ -39,11 +38,11 @@ func TestLooseEditsAreSealedOnceOrRefusedAloud(t *testing.T) {
 		{name: "nothing, to such a newcomer", joining: true},
 	} {
 		s, replica := replicatest.NewOldStore(t), new(signer)
-		reader := seals.NewReader(s.Store, s.Acts)
+		reader := trust.NewSeals(s.Store, s.Acts)
 		others := peers.NewList(s.Store, s.Acts, reader)
 		checkpoints := checkpoint.NewSet(s.Store, s.Findings, s.Acts, reader, others, history.Span)
-		lists := editions.NewLists(s.Store, s.Acts, others, nil)
-		chunks := stock.New(s.Store, reader, checkpoints, attic.New(s.Store, s.Acts, others, checkpoints, nil, nil), lists, nil, carried.New(s.Store, s.Acts), nil)
+		lists := servers.NewEditions(s.Store, s.Acts, others, nil)
+		chunks := wanted.NewChunks(s.Store, reader, checkpoints, checkpoint.NewAttic(s.Store, s.Acts, others, checkpoints, nil, nil), lists, nil, carried.New(s.Store, s.Acts), nil)
 		mg := migrate.New(s.Store, s.Acts, reader, others, nil, nil, nil, chunks, nil, nil, nil, nil, replica)
 		if c.edit {
 			mg.Unsealed().Revisions = []*format.Revision{s.OldEdit(s.Keys)}

@@ -8,40 +8,36 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/content/chunks"
-	"keystead.example/keystead/internal/vault/content/current"
-	"keystead.example/keystead/internal/vault/content/stock"
+	"keystead.example/keystead/internal/vault/checkpoint"
+	"keystead.example/keystead/internal/vault/content"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/local"
-	"keystead.example/keystead/internal/vault/members/trust"
+	"keystead.example/keystead/internal/vault/mail"
 	"keystead.example/keystead/internal/vault/old/legacy"
-	"keystead.example/keystead/internal/vault/old/lineage"
-	"keystead.example/keystead/internal/vault/old/seals"
-	"keystead.example/keystead/internal/vault/peering/acks"
-	"keystead.example/keystead/internal/vault/peering/mail"
-	"keystead.example/keystead/internal/vault/peering/peers"
-	"keystead.example/keystead/internal/vault/recovery/rollback"
-	"keystead.example/keystead/internal/vault/reports/alarms"
+	"keystead.example/keystead/internal/vault/peering"
+	"keystead.example/keystead/internal/vault/peers"
+	"keystead.example/keystead/internal/vault/trust"
 	"keystead.example/keystead/internal/vault/txn"
+	"keystead.example/keystead/internal/vault/wanted"
 )
 
 // Migrator holds what one device has read of version 1, until that is sealed.
 type Migrator struct {
 	local    *local.Store
 	trust    *trust.Acts
-	seals    *seals.Reader
+	seals    *trust.Seals
 	peers    *peers.List
-	lineage  *lineage.Cuts
+	lineage  *checkpoint.Lineage
 	gate     *mail.Gate
-	current  *current.Records
-	stock    *stock.Stock
-	alarms   *alarms.Raiser
-	rollback *rollback.Watch
-	acks     *acks.Acks
+	current  *content.Current
+	wanted   *wanted.Chunks
+	alarms   *peering.Alarms
+	rollback *peering.Rollback
+	acks     *peering.Acks
 	kept     *peers.StoredPeers
 	replica  Replica
 	tx       *txn.Tx
-	chunks   *chunks.Set
+	chunks   *local.ChunkSet
 
 	// loose is what has been read of version 1, and is not in a seal yet.
 	loose legacy.Seal
@@ -58,11 +54,11 @@ type Replica interface {
 
 // New returns a replica's Migrator.
 func New(
-	local *local.Store, trust *trust.Acts, seals *seals.Reader, peers *peers.List, lineage *lineage.Cuts, gate *mail.Gate, current *current.Records,
-	stock *stock.Stock, alarms *alarms.Raiser, rollback *rollback.Watch, acks *acks.Acks, kept *peers.StoredPeers, replica Replica,
+	local *local.Store, trust *trust.Acts, seals *trust.Seals, peers *peers.List, lineage *checkpoint.Lineage, gate *mail.Gate, current *content.Current,
+	wanted *wanted.Chunks, alarms *peering.Alarms, rollback *peering.Rollback, acks *peering.Acks, kept *peers.StoredPeers, replica Replica,
 ) *Migrator {
 	return &Migrator{
-		local: local, trust: trust, seals: seals, peers: peers, lineage: lineage, gate: gate, current: current, stock: stock, alarms: alarms,
+		local: local, trust: trust, seals: seals, peers: peers, lineage: lineage, gate: gate, current: current, wanted: wanted, alarms: alarms,
 		rollback: rollback, acks: acks, kept: kept, replica: replica, tx: local.Tx, chunks: local.Chunks,
 	}
 }
@@ -71,8 +67,8 @@ func New(
 // are. Its edits and checkpoints go into a seal, the first revision of the device's new chain.
 
 // takeOldHistory reads and deletes all that version 2 does not keep in its tables. The rest then loads as usual.
-func (mg *Migrator) takeOldHistory() (*acks.OldStore, error) {
-	old, acts := new(acks.OldStore), map[format.Hash]bool{}
+func (mg *Migrator) takeOldHistory() (*peering.OldStore, error) {
+	old, acts := new(peering.OldStore), map[format.Hash]bool{}
 	if format.Decode(mg.tx.Get(kv.Meta, local.StateKey), &old.State) != nil {
 		return nil, kv.ErrDamaged
 	}
@@ -138,7 +134,7 @@ func (mg *Migrator) LoadOld(foreign bool) error {
 	}
 	mg.acks.NoteAcknowledgements(old, statements)
 	mg.current.KeepingCounts(func() { mg.acks.NoteOwnSeal(mg.SealLoose()) })
-	mg.stock.DropChunks()
+	mg.wanted.DropChunks()
 	mg.alarms.NoteVersions()
 	return mg.tx.Err()
 }
@@ -148,6 +144,6 @@ func (mg *Migrator) SealBackup() {
 	if mg.local.Backup && mg.rollback.OldMark() != nil {
 		mg.acks.NoteOldEdits(max(len(legacy.EditsIn([]*legacy.Seal{&mg.loose})), 1))
 		mg.acks.NoteOwnSeal(mg.SealLoose())
-		mg.stock.DropChunks()
+		mg.wanted.DropChunks()
 	}
 }

@@ -13,7 +13,7 @@ func (mg *Migrator) SealLoose() (last *format.Ref) {
 	mg.loose = legacy.Seal{}
 	var chunks []format.Hash
 	for _, data := range loose.Pack() {
-		chunks = append(chunks, mg.stock.PutChunk(data))
+		chunks = append(chunks, mg.wanted.PutChunk(data))
 	}
 	op := &format.Op{Packed: len(chunks), Snapshot: len(loose.Snapshots())}
 	chunks = slices.Concat(chunks, loose.Snapshots(), loose.Attachments())

@@ -2,7 +2,7 @@ package migrate
 
 import (
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/vault/peering/mail"
+	"keystead.example/keystead/internal/vault/mail"
 )
 
 // View is all that the layers above the replica may call of the Migrator.

@@ -7,12 +7,12 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/compaction/checkpoint"
+	"keystead.example/keystead/internal/vault/carried"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/records/copying"
-	"keystead.example/keystead/internal/vault/recovery/carried"
-	"keystead.example/keystead/internal/vault/recovery/rejoin"
+	"keystead.example/keystead/internal/vault/records/edit"
+	"keystead.example/keystead/internal/vault/recovery"
 )
 
 // One late edit makes a whole checkpoint unusable, and the owner's edits under it may be erased everywhere. A value
@@ -38,23 +38,23 @@ func (rp *Repairer) readInvalidated(k *checkpoint.Checkpoint) (*records.State, e
 func (rp *Repairer) copyFinds(state *records.State, batches []checkpoint.Find) int {
 	purged := map[uint64]bool{}
 	for _, b := range batches {
-		copying.NotePurged(state, b.Body, purged)
+		edit.NotePurged(state, b.Body, purged)
 	}
 	h := rp.rejoiner.BeginCopies()
 	// All are drafted before any is saved, since saving one may call for merging the records anew.
-	var copies []rejoin.Copied
+	var copies []recovery.Copied
 	for _, b := range batches {
 		o := carried.Entry{Ref: records.RefOf(b.Origin)}
 		if b.Original.Seq != 0 {
 			o.Original = &b.Original
 		}
-		how := copying.How{Links: true, Purged: purged, Snapshot: b.Snapshot}
+		how := edit.HowToCopy{Links: true, Purged: purged, Snapshot: b.Snapshot}
 		if o.Original == nil { // Who signs a copy has not chosen what it replaces.
 			how.AuthorSaw = func(earlier records.Origin) bool { return rp.hadSeen(o.Ref, records.RefOf(earlier)) }
 		}
-		if draft, held := copying.Copy(state, b.Body, how); len(draft.Bodies) > 0 {
+		if draft, held := edit.Copy(state, b.Body, how); len(draft.Bodies) > 0 {
 			h.Count(&o, held)
-			copies = append(copies, rejoin.Copied{Draft: draft, Op: &format.Op{Original: new(o.First()), Follows: b.Follows}})
+			copies = append(copies, recovery.Copied{Draft: draft, Op: &format.Op{Original: new(o.First()), Follows: b.Follows}})
 		}
 	}
 	h.SaveAndAnnounce(copies)

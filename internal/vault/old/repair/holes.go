@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/peering/peers"
+	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/txn"
 )
 

@@ -7,10 +7,10 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/compaction/checkpoint"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/records/copying"
-	"keystead.example/keystead/internal/vault/recovery/rejoin"
+	"keystead.example/keystead/internal/vault/records/edit"
+	"keystead.example/keystead/internal/vault/recovery"
 )
 
 // A purge may be among the edits that are given up with an unusable checkpoint. Its record then comes back from a device
@@ -58,15 +58,15 @@ func (rp *Repairer) mayHideAPurge(k *checkpoint.Checkpoint, state *records.State
 
 // deletesFor drafts a held delete of each record that an unusable snapshot has seen, by its own account, and lacks.
 // It is listed under the device whose late purge that tells of, or else as of an unknown one, with the snapshot's author.
-func (rp *Repairer) deletesFor(h *rejoin.HandOver, state *records.State, k *checkpoint.Checkpoint, theirs *records.State, seen func(records.Origin) bool) []rejoin.Copied {
-	folder := &copying.Folder{State: theirs, Saw: func(records.Origin) bool { return false }, Doubts: seen}
+func (rp *Repairer) deletesFor(h *recovery.HandOver, state *records.State, k *checkpoint.Checkpoint, theirs *records.State, seen func(records.Origin) bool) []recovery.Copied {
+	folder := &edit.EarlierFolder{State: theirs, Saw: func(records.Origin) bool { return false }, Doubts: seen}
 	copies, err := h.RepeatPurges(state, folder, k.Author)
 	rp.tx.Fail(err)
 	applies, suspects := rp.checkpoints.Applier(), map[uint64]format.DeviceID{}
 	for _, p := range k.ToldPurges() {
 		// Only a device whose edit is late can be blamed, or a thief could put his purge down to the owner.
 		if rp.local.Graph.Holds(p.Ref) && !applies(p.Ref) {
-			suspects[records.RecordOf(copying.PurgeAgain(state, p.Change))] = p.Ref.Author
+			suspects[records.RecordOf(edit.PurgeAgain(state, p.Change))] = p.Ref.Author
 		}
 	}
 	for i, c := range copies {

@@ -7,12 +7,12 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/compaction/checkpoint"
+	"keystead.example/keystead/internal/vault/carried"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/records/copying"
-	"keystead.example/keystead/internal/vault/recovery/carried"
-	"keystead.example/keystead/internal/vault/recovery/rejoin"
+	"keystead.example/keystead/internal/vault/records/edit"
+	"keystead.example/keystead/internal/vault/recovery"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -46,9 +46,9 @@ func (rp *Repairer) copyLostSeals() {
 			if b.Original.Seq != 0 {
 				o.Original = &b.Original
 			}
-			if draft, _ := copying.Copy(state, b.Body, copying.How{Hold: true}); len(draft.Bodies) > 0 {
+			if draft, _ := edit.Copy(state, b.Body, edit.HowToCopy{Hold: true}); len(draft.Bodies) > 0 {
 				h.Count(&o, true)
-				copies = append(copies, rejoin.Copied{Draft: draft, Op: &format.Op{Original: new(o.First())}})
+				copies = append(copies, recovery.Copied{Draft: draft, Op: &format.Op{Original: new(o.First())}})
 			}
 		}
 		h.SaveAndAnnounce(copies)
@@ -70,7 +70,7 @@ func (rp *Repairer) unmergedOld(theirs *records.State) []records.Batch {
 
 // lostPurges drafts a held delete of each record of version 1 that a snapshot has seen and lacks. It is no purge, since
 // the snapshot may be a thief's, who can leave out what he likes.
-func (rp *Repairer) lostPurges(h *rejoin.HandOver, state *records.State, k *checkpoint.Checkpoint, theirs *records.State) []rejoin.Copied {
+func (rp *Repairer) lostPurges(h *recovery.HandOver, state *records.State, k *checkpoint.Checkpoint, theirs *records.State) []recovery.Copied {
 	if theirs == nil {
 		return nil
 	}

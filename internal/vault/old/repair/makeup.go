@@ -9,8 +9,8 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/compaction/checkpoint"
-	"keystead.example/keystead/internal/vault/content/replay"
+	"keystead.example/keystead/internal/vault/checkpoint"
+	"keystead.example/keystead/internal/vault/content"
 	"keystead.example/keystead/internal/vault/history"
 )
 
@@ -82,7 +82,7 @@ func (rp *Repairer) SearchGivenUp() {
 func (rp *Repairer) canCopy() bool { return rp.replica.Writable() == nil && !rp.local.IsRestored() }
 
 // RecordsWith merges the whole history, with some edits that had been given up.
-func (rp *Repairer) RecordsWith(found Recovered) *replay.Result {
+func (rp *Repairer) RecordsWith(found Recovered) *content.Replayed {
 	merged, err := rp.reader.ReplayAs(slices.Concat(rp.checkpoints.Active(), found.Snapshots), slices.Concat(rp.lineage.Outside(rp.checkpoints.Active()), found.Edits), rp.lineage.JudgeNow())
 	if err != nil {
 		return nil

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/compaction/basis"
-	"keystead.example/keystead/internal/vault/compaction/checkpoint"
+	"keystead.example/keystead/internal/vault/checkpoint"
+	"keystead.example/keystead/internal/vault/content"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/edit"
@@ -31,7 +31,7 @@ func (rp *Repairer) NoteUnreserved() {
 		}
 	}
 	if len(seen) > 0 {
-		rp.basis.OweReserves(&basis.Unreserved{Pos: rp.local.Pos, Seen: seen})
+		rp.basis.OweReserves(&content.Unreserved{Pos: rp.local.Pos, Seen: seen})
 	}
 }
 
@@ -59,7 +59,7 @@ func (rp *Repairer) ReserveOldRestores() error {
 	if err != nil {
 		return err
 	}
-	then.SetStore(rp.stock.HoldsChunk)
+	then.SetStore(rp.wanted.HoldsChunk)
 	draft, err := edit.Reserve(then, rp.local.Wall, rp.rand, ids)
 	if err == nil {
 		_, err = rp.replica.Save(draft)

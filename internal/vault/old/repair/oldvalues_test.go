@@ -28,7 +28,7 @@ func TestALockedDeviceKeepsTheOldValuesThatItsPeerHasErased(t *testing.T) {
 	state, err := desk.Records()
 	desk.World.OK(err)
 	state.KeepFormerDepth()
-	desk.Aside.WriteCheckpoint()
+	desk.Background.WriteCheckpoint()
 	replicatest.Meet(all...)
 	if desk.StoresEdits() {
 		t.Fatal("the desk has not erased")

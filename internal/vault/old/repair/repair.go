@@ -4,26 +4,19 @@ import (
 	"io"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/compaction/basis"
-	"keystead.example/keystead/internal/vault/compaction/checkpoint"
-	"keystead.example/keystead/internal/vault/compaction/erase"
-	"keystead.example/keystead/internal/vault/compaction/final"
-	"keystead.example/keystead/internal/vault/compaction/past"
-	"keystead.example/keystead/internal/vault/content/chunks"
-	"keystead.example/keystead/internal/vault/content/current"
-	"keystead.example/keystead/internal/vault/content/replay"
-	"keystead.example/keystead/internal/vault/content/stock"
+	"keystead.example/keystead/internal/vault/checkpoint"
+	"keystead.example/keystead/internal/vault/content"
+	"keystead.example/keystead/internal/vault/erase"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/local"
-	"keystead.example/keystead/internal/vault/members/access"
-	"keystead.example/keystead/internal/vault/members/trust"
-	"keystead.example/keystead/internal/vault/old/lineage"
-	"keystead.example/keystead/internal/vault/peering/contact"
-	"keystead.example/keystead/internal/vault/peering/peers"
+	"keystead.example/keystead/internal/vault/peering"
+	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/recovery/rejoin"
-	"keystead.example/keystead/internal/vault/reports/findings"
+	"keystead.example/keystead/internal/vault/recovery"
 	"keystead.example/keystead/internal/vault/timeline"
+	"keystead.example/keystead/internal/vault/trust"
 	"keystead.example/keystead/internal/vault/txn"
+	"keystead.example/keystead/internal/vault/wanted"
 )
 
 // Repairer runs one device's repairs.
@@ -33,22 +26,22 @@ type Repairer struct {
 	trust       *trust.Acts
 	peers       *peers.List
 	checkpoints *checkpoint.Set
-	lineage     *lineage.Cuts
+	lineage     *checkpoint.Lineage
 	timeline    *timeline.Timeline
-	access      *access.Keys
-	basis       *basis.Judge
-	current     *current.Records
-	stock       *stock.Stock
-	contact     *contact.Contact
-	reader      *replay.Reader
-	final       *final.Line
+	access      *content.Access
+	basis       *content.Basis
+	current     *content.Current
+	wanted      *wanted.Chunks
+	contact     *peering.Contact
+	reader      *content.Replayer
+	horizon     *erase.Horizon
 	eraser      *erase.Eraser
-	past        *past.Reader
-	rejoiner    *rejoin.Rejoiner
+	past        *erase.Past
+	rejoiner    *recovery.Rejoiner
 	rand        io.Reader
 	replica     Replica
 	tx          *txn.Tx
-	chunks      *chunks.Set
+	chunks      *local.ChunkSet
 
 	state *StoredHoles
 }
@@ -72,13 +65,13 @@ type StoredHoles struct {
 // New returns a replica's Repairer.
 func New(
 	state *StoredHoles, local *local.Store, findings *findings.List, trust *trust.Acts, peers *peers.List,
-	checkpoints *checkpoint.Set, lineage *lineage.Cuts, timeline *timeline.Timeline, access *access.Keys, basis *basis.Judge, current *current.Records,
-	stock *stock.Stock, contact *contact.Contact, reader *replay.Reader, final *final.Line, eraser *erase.Eraser, past *past.Reader, rejoiner *rejoin.Rejoiner, rand io.Reader,
+	checkpoints *checkpoint.Set, lineage *checkpoint.Lineage, timeline *timeline.Timeline, access *content.Access, basis *content.Basis, current *content.Current,
+	wanted *wanted.Chunks, contact *peering.Contact, reader *content.Replayer, horizon *erase.Horizon, eraser *erase.Eraser, past *erase.Past, rejoiner *recovery.Rejoiner, rand io.Reader,
 	replica Replica,
 ) *Repairer {
 	return &Repairer{
 		state: state, local: local, findings: findings, trust: trust, peers: peers, checkpoints: checkpoints, lineage: lineage,
-		timeline: timeline, access: access, basis: basis, current: current, stock: stock, contact: contact, reader: reader, final: final,
+		timeline: timeline, access: access, basis: basis, current: current, wanted: wanted, contact: contact, reader: reader, horizon: horizon,
 		eraser: eraser, past: past, rejoiner: rejoiner, rand: rand, replica: replica, tx: local.Tx, chunks: local.Chunks,
 	}
 }

@@ -11,9 +11,8 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/compaction/attic"
-	"keystead.example/keystead/internal/vault/compaction/checkpoint"
-	"keystead.example/keystead/internal/vault/compaction/past"
+	"keystead.example/keystead/internal/vault/checkpoint"
+	"keystead.example/keystead/internal/vault/erase"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/txn"
@@ -24,16 +23,16 @@ import (
 // Their hashes are in the history, so the attic needs no trust. It returns how many edits are back.
 func (rp *Repairer) TakeBack(paper *crypt.Device, files iter.Seq[txn.AtticFile]) (taken int, err error) {
 	if paper.Identity.ID() != rp.trust.Roster().Paper.ID {
-		return 0, past.ErrPaperKey
+		return 0, erase.ErrPaperKey
 	}
 	state, err := rp.replica.Records()
 	if err != nil || state.Lacks() == nil {
 		return 0, err
 	}
-	p := &past.History{Final: rp.final.Finality(), Pieces: map[format.Hash][]byte{}}
+	p := &erase.History{Final: rp.horizon.Finality(), Pieces: map[format.Hash][]byte{}}
 	judged := map[format.Hash]checkpoint.State{}
 	for file := range files {
-		erased, _ := attic.Open(rp.local.Vault, paper.Author, file.Data) // What is sound of a damaged file will do.
+		erased, _ := checkpoint.OpenAtticFile(rp.local.Vault, paper.Author, file.Data) // What is sound of a damaged file will do.
 		rp.past.AddErased(p, erased)
 		rp.noteJudged(judged, erased)
 	}
@@ -96,7 +95,7 @@ func (rp *Repairer) noteJudged(judged map[format.Hash]checkpoint.State, erased [
 
 // copyFromInvalidated copies the genuine values of the attic's invalidated snapshots, and counts their edits. An edit leaves
 // the attic 30 days after it was erased, which may be long before a thief purged its value.
-func (rp *Repairer) copyFromInvalidated(p *past.History, judged map[format.Hash]checkpoint.State) (count int) {
+func (rp *Repairer) copyFromInvalidated(p *erase.History, judged map[format.Hash]checkpoint.State) (count int) {
 	applies := rp.checkpoints.Applier()
 	read := func(k *checkpoint.Checkpoint) (*records.State, error) {
 		set := rp.checkpoints.SetOf(k)
@@ -130,7 +129,7 @@ func (rp *Repairer) copyFromInvalidated(p *past.History, judged map[format.Hash]
 }
 
 // takeBackChunks stores some chunks again, if the attic has all that are missing.
-func (rp *Repairer) takeBackChunks(p *past.History, chunks []format.Hash) bool {
+func (rp *Repairer) takeBackChunks(p *erase.History, chunks []format.Hash) bool {
 	if slices.ContainsFunc(chunks, func(h format.Hash) bool { return !rp.chunks.Has(h) && p.Pieces[h] == nil }) {
 		return false
 	}

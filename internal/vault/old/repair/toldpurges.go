@@ -7,12 +7,12 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/compaction/checkpoint"
+	"keystead.example/keystead/internal/vault/carried"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/records/copying"
-	"keystead.example/keystead/internal/vault/recovery/carried"
-	"keystead.example/keystead/internal/vault/recovery/rejoin"
+	"keystead.example/keystead/internal/vault/records/edit"
+	"keystead.example/keystead/internal/vault/recovery"
 )
 
 // A device that is locked, or that crosses a gap, never reads the purges under a checkpoint. So the checkpoint tells
@@ -29,11 +29,11 @@ func (rp *Repairer) RepeatToldPurges() {
 			return
 		}
 		h := rp.rejoiner.BeginCopies()
-		var copies []rejoin.Copied
+		var copies []recovery.Copied
 		for _, f := range rp.toldPurgesLacked(k, state) {
-			if draft, held := copying.Copy(state, f.Body, copying.How{Links: true}); len(draft.Bodies) > 0 {
+			if draft, held := edit.Copy(state, f.Body, edit.HowToCopy{Links: true}); len(draft.Bodies) > 0 {
 				h.Count(&carried.Entry{Ref: records.RefOf(f.Origin)}, held)
-				copies = append(copies, rejoin.Copied{Draft: draft, Op: &format.Op{Original: new(records.RefOf(f.Origin)), Follows: f.Follows}})
+				copies = append(copies, recovery.Copied{Draft: draft, Op: &format.Op{Original: new(records.RefOf(f.Origin)), Follows: f.Follows}})
 			}
 		}
 		h.SaveAndAnnounce(copies)
@@ -57,7 +57,7 @@ func (rp *Repairer) toldPurgesLacked(k *checkpoint.Checkpoint, state *records.St
 		return nil
 	}
 	// No device checks what a header tells, so it may only explain what the snapshot lacks.
-	all = slices.DeleteFunc(all, func(f checkpoint.Find) bool { return !copying.ShowsPurge(theirs, f.Body) })
+	all = slices.DeleteFunc(all, func(f checkpoint.Find) bool { return !edit.ShowsPurge(theirs, f.Body) })
 	for i := range all {
 		all[i].Follows = append(all[i].Follows, vouchers...)
 	}

@@ -1,6 +1,3 @@
-// Package edit drafts the owner's changes to records: saving, moving, deleting and purging, and settling conflicts and
-// held values. A draft replaces only what its author saw. It reads a State and never changes it, so nothing happens until
-// the draft's bodies are saved and applied. Editor writes the changes, for the packages beside this one too.
 package edit
 
 import (

@@ -13,7 +13,6 @@ import (
 	"keystead.example/keystead/internal/vault/records/codec"
 	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/records/transfer"
-	"keystead.example/keystead/internal/vault/records/undo"
 )
 
 // Tester is what testing.T, testing.B and rapid.T share.
@@ -156,7 +155,7 @@ func (d *Device) Remove(path string) string {
 
 func (d *Device) Purge(path string) string { return d.Save(edit.Purge(d.State, d.Now, d.Random, path)) }
 
-func (d *Device) Undo(edits ...string) { d.Save(undo.Undo(d.State, d.Now, d.Random, edits...)) }
+func (d *Device) Undo(edits ...string) { d.Save(edit.Undo(d.State, d.Now, d.Random, edits...)) }
 
 func (d *Device) Choose(values ...records.Value) {
 	d.Save(edit.Choose(d.State, d.Now, d.Random, IDsOf(values)...))

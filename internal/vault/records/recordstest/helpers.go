@@ -17,19 +17,16 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/codec"
-	"keystead.example/keystead/internal/vault/records/copying"
 	"keystead.example/keystead/internal/vault/records/edit"
-	"keystead.example/keystead/internal/vault/records/moving"
 	"keystead.example/keystead/internal/vault/records/transfer"
-	"keystead.example/keystead/internal/vault/records/undo"
 )
 
 func RefOf(o records.Origin) format.Ref { return format.Ref{Author: o.Author, Seq: o.Seq, Hash: o.Rev} }
 
 // HandOver saves a copy of each batch, as a store that is paired again does.
-func (d *Device) HandOver(how copying.How, batches ...records.Batch) {
+func (d *Device) HandOver(how edit.HowToCopy, batches ...records.Batch) {
 	for _, b := range batches {
-		draft, _ := copying.Copy(d.State, b.Body, how)
+		draft, _ := edit.Copy(d.State, b.Body, how)
 		before := len(d.Batches)
 		d.Save(draft, nil)
 		for i := before; i < len(d.Batches); i++ {
@@ -40,9 +37,9 @@ func (d *Device) HandOver(how copying.How, batches ...records.Batch) {
 }
 
 // Copies drafts a copy of each batch.
-func Copies(s *records.State, how copying.How, batches ...records.Batch) (all records.Draft) {
+func Copies(s *records.State, how edit.HowToCopy, batches ...records.Batch) (all records.Draft) {
 	for _, b := range batches {
-		draft, _ := copying.Copy(s, b.Body, how)
+		draft, _ := edit.Copy(s, b.Body, how)
 		all.Bodies = append(all.Bodies, draft.Bodies...)
 	}
 	return all
@@ -165,23 +162,23 @@ func CurrentValues(s *records.State) map[string]bool {
 
 func Claimed(path string) string { before, _, _ := strings.Cut(path, "~"); return before }
 
-func Former(s *records.State) moving.Former {
-	return moving.Former{
+func Former(s *records.State) transfer.FormerVault {
+	return transfer.FormerVault{
 		State: s, Vault: format.Hash{1}, Self: format.DeviceID{2},
 		Name: func(id format.DeviceID) string { return fmt.Sprint("d", id[0]) }, Holds: func(format.Hash) bool { return true },
 	}
 }
 
-func Moved(t Tester, name byte, from moving.Former) *Device {
+func Moved(t Tester, name byte, from transfer.FormerVault) *Device {
 	d := NewDevice(t, name)
-	d.Save(moving.MoveIn(d.State, d.Now, d.Random, from))
+	d.Save(transfer.MoveIn(d.State, d.Now, d.Random, from))
 	d.Bring(from)
 	return d
 }
 
-func (d *Device) Bring(from moving.Former) int {
+func (d *Device) Bring(from transfer.FormerVault) int {
 	d.SetStore(StoresAll)
-	draft, values, err := moving.Bring(d.State, d.Now, d.Random, from)
+	draft, values, err := transfer.Bring(d.State, d.Now, d.Random, from)
 	d.Save(draft, err)
 	return values
 }
@@ -361,7 +358,7 @@ func (w *world) step(t *rapid.T, d *Device, value string, versions map[*Device]s
 			d.Choose(v)
 		}
 	case "undo":
-		try(undo.Undo(d.State, d.Now, d.Random, Pick(t, d.Log(0)).Origin.Rev.String()))
+		try(edit.Undo(d.State, d.Now, d.Random, Pick(t, d.Log(0)).Origin.Rev.String()))
 	case "resolve":
 		if v := Pick(t, Pick(t, d.Conflicts()).Values); v.ID != "" {
 			d.Choose(v)

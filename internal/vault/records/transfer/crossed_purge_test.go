@@ -6,7 +6,6 @@ import (
 	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/records/recordstest"
 	"keystead.example/keystead/internal/vault/records/transfer"
-	"keystead.example/keystead/internal/vault/records/unpurge"
 )
 
 // crossPurge returns two devices that have met since one purged an item and the other made its first import of that.
@@ -109,11 +108,11 @@ func TestAnUndonePurgeOfAnImportedItemIsNoConflict(t *testing.T) {
 	d := recordstest.NewDevice(t, 1)
 	d.Load(item(10, "one"))
 	d.Purge("bank")
-	v := unpurge.Search(d.State)
+	v := transfer.SearchPurged(d.State)
 	for _, b := range d.Batches {
 		v.AddEdit(b)
 	}
-	draft, _, err := v.Unpurge(d.Now, d.Random, unpurge.Unpurging{Holds: recordstest.StoresAll})
+	draft, _, err := v.Unpurge(d.Now, d.Random, transfer.Unpurging{Holds: recordstest.StoresAll})
 	d.Save(draft, err)
 	wantPasswords(d, "one")
 	wantStates(d)

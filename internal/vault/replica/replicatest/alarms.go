@@ -3,8 +3,8 @@ package replicatest
 import (
 	"slices"
 
-	"keystead.example/keystead/internal/vault/reports/findings"
-	"keystead.example/keystead/internal/vault/reports/status"
+	"keystead.example/keystead/internal/vault/findings"
+	"keystead.example/keystead/internal/vault/status"
 )
 
 // OpenFinding returns the ID of the open finding with a detail, if there is one.

@@ -16,17 +16,16 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/kv"
-	"keystead.example/keystead/internal/vault/members/trust"
-	"keystead.example/keystead/internal/vault/peering/peers"
+	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/records/transfer"
-	"keystead.example/keystead/internal/vault/records/unpurge"
-	"keystead.example/keystead/internal/vault/recovery/backup"
+	"keystead.example/keystead/internal/vault/recovery"
 	"keystead.example/keystead/internal/vault/replica"
-	"keystead.example/keystead/internal/vault/reports/findings"
+	"keystead.example/keystead/internal/vault/trust"
 	"keystead.example/keystead/lab/memdisk"
 )
 
@@ -46,7 +45,7 @@ func (d *Device) ExpectWaitFor(absent *Device) {
 func (d *Device) PurgeAmong(all ...*Device) {
 	d.Put("junk")
 	d.Purge("junk")
-	d.Aside.WriteCheckpoint()
+	d.Background.WriteCheckpoint()
 	d.Step()
 	for i := range 365 {
 		d.World.Wall += 24 * 3600_000
@@ -67,7 +66,7 @@ func (d *Device) ImportFiles(count int) (chunks []format.Hash) {
 		entries[i].Path = fmt.Sprint(d.Self().Name, "/", i)
 		for j := range 10 {
 			data := []byte(fmt.Sprint(entries[i].Path, "/", j))
-			file := records.File{Digest: sha256.Sum256(data), Size: 1, Chunks: []format.Hash{d.Stock.PutChunk(data)}}
+			file := records.File{Digest: sha256.Sum256(data), Size: 1, Chunks: []format.Hash{d.Wanted.PutChunk(data)}}
 			chunks = append(chunks, file.Chunks...)
 			entries[i].Files = append(entries[i].Files, transfer.NamedFile{Name: fmt.Sprint(j), File: file})
 		}
@@ -79,7 +78,7 @@ func (d *Device) ImportFiles(count int) (chunks []format.Hash) {
 func (d *Device) FetchAll(from *Device) {
 	d.World.Helper()
 	var chunks [][]byte
-	for _, h := range d.Stock.MissingChunks() {
+	for _, h := range d.Wanted.MissingChunks() {
 		chunks = append(chunks, from.Readback.ChunkData(h))
 	}
 	d.TakeChunks(chunks...)
@@ -118,9 +117,9 @@ func (d *Device) ExpectUndoable(want ...string) {
 	v.Helper()
 	vanished, _, err := d.Past.Vanished(v.Paper, slices.Values(d.AtticFiles))
 	v.OK(err)
-	_, found, err := vanished.Unpurge(v.Wall, rand.Reader, unpurge.Unpurging{Holds: d.Stock.HoldsChunk})
+	_, found, err := vanished.Unpurge(v.Wall, rand.Reader, transfer.Unpurging{Holds: d.Wanted.HoldsChunk})
 	v.OK(err)
-	if !slices.EqualFunc(found, want, func(r unpurge.Unpurged, path string) bool { return r.To == path }) {
+	if !slices.EqualFunc(found, want, func(r transfer.Unpurged, path string) bool { return r.To == path }) {
 		v.Errorf("%+v would come back, want %q", found, want)
 	}
 }
@@ -131,7 +130,7 @@ func (d *Device) ChangeOften(path string) {
 	state, err := d.Records()
 	d.World.OK(err)
 	state.KeepFormerDepth()
-	d.Aside.WriteCheckpoint()
+	d.Background.WriteCheckpoint()
 }
 
 func (d *Device) ReplaceOften(path string) {
@@ -203,7 +202,7 @@ func SettleOldValues(path string, all ...*Device) {
 	round := func() {
 		for _, d := range all {
 			d.Step()
-			d.Aside.WriteCheckpoint()
+			d.Background.WriteCheckpoint()
 			d.Step()
 			Meet(all...)
 		}
@@ -338,7 +337,7 @@ func (d *Device) RecoveredAs(name string, keepOthers bool) *Device {
 
 func (d *Device) BackupFor(name string) *Device {
 	v, disk := d.World, new(memdisk.Tables)
-	v.OK(backup.Dump(d.Disk, func(w kv.Write) error { disk.Apply(w); return nil }))
+	v.OK(recovery.Dump(d.Disk, func(w kv.Write) error { disk.Apply(w); return nil }))
 	n := v.Device(crypt.NewDevice(rand.Reader, name), disk)
 	v.OK(n.LoadBackup())
 	return n

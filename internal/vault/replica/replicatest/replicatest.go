@@ -12,12 +12,12 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/peering/offers"
+	"keystead.example/keystead/internal/vault/letters"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/replica"
-	"keystead.example/keystead/internal/vault/reports/findings"
 	"keystead.example/keystead/internal/vault/txn"
 	"keystead.example/keystead/lab/memdisk"
 )
@@ -186,11 +186,11 @@ func (d *Device) Tell(to *Device) {
 	d.Letters.Paginate(d.Offers.ActsFor(p), nil, -1, page)
 	chunks, _ := d.Offers.CheckpointChunksFor(p)
 	for chunks = slices.Concat(chunks, to.Offers.WantedChunks()); len(chunks) > 0; {
-		some := offers.Page(chunks[:min(len(chunks), 64)], d.Readback.ChunkSize, format.MaxRevision)
+		some := letters.Page(chunks[:min(len(chunks), 64)], d.Readback.ChunkSize, format.MaxRevision)
 		chunks = chunks[len(some):]
 		letter := new(format.Letter)
 		for _, h := range some {
-			if d.Stock.HoldsChunk(h) {
+			if d.Wanted.HoldsChunk(h) {
 				d.Readback.EncloseChunk(letter, h)
 			}
 		}

@@ -1,0 +1,30 @@
+package erase
+
+import (
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/agreement"
+	"keystead.example/keystead/internal/vault/membership"
+)
+
+// HorizonView is all that the layers above the replica may call of the Horizon.
+type HorizonView interface {
+	EditCount() (count int)
+	StoresFinalHistory() bool
+}
+
+// EraserView is all that the layers above the replica may call of the Eraser.
+type EraserView interface {
+	Unconfirmed() []agreement.Removal
+	ConfirmRemoval(removal format.Hash) error
+	AwaitsConfirming(m *membership.Member) bool
+	IsRetired(m *membership.Member) bool
+	ConfirmRetirement(m *membership.Member) error
+	NamesInDoubt(m *membership.Member) []string
+	ConfirmRenames(renames ...format.Hash)
+	ErasingWait() agreement.Wait
+	KeepsInAttic(name string) bool
+	TimeKept(names []string) (expired []string)
+	AtticToRead(listed []string) []string
+	EmptyAttic(files ...string) error
+	Purges() ([]PurgeNote, error)
+}

@@ -1,0 +1,234 @@
+package servers
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/txn"
+)
+
+// A folder that takes new keys removes the old ones, and no peer reads their slots after that. If it had been put back,
+// those may have the only copy of an edit that it was told had been left for the others. So it goes back and reads them.
+// So does a folder that is paired again, whose old keys another device has removed, or soon will, and one that is recovered from a backup.
+// A device that removes another reads that one's slots in the same way, since it may be lost with edits that nobody has read.
+
+// Abandoned stands for the slots of keys that this folder has replaced.
+type Abandoned struct {
+	Writer format.DeviceID `cbor:"1,keyasint"`
+	// At is when that was, and Pos the position of the log then.
+	At  int64  `cbor:"2,keyasint"`
+	Pos uint64 `cbor:"3,keyasint"`
+	// Removal chose the place where it was then. It is zero for home.
+	Removal format.Hash `cbor:"4,keyasint,omitzero"`
+	// Unread has the deposits that are left of those which each box showed first. Later ones are a copy's, or a thief's.
+	Unread map[wire.Name][]wire.Mark `cbor:"5,keyasint,omitempty"`
+	// Aside names the revisions in them that the history could not take. The edits among them are held as copies.
+	Aside []format.Digest `cbor:"6,keyasint,omitempty"`
+	// Age is the store's when the keys were replaced.
+	Age int64 `cbor:"8,keyasint,omitempty"`
+	// Read says that it waits only for a peer's answer, which may show another place.
+	Read bool `cbor:"7,keyasint,omitempty"`
+	// Link is the writer's link key, if the folder has been paired again since, or recovered from a backup. The new store may not know the writer yet.
+	Link format.PublicKey `cbor:"9,keyasint,omitzero"`
+	// Known has, for some boxes, a counter of the writer's up to which no deposit has anything that the earlier store lacked.
+	Known map[wire.Name]uint64 `cbor:"10,keyasint,omitempty"`
+	// Lost says that the writer is another device, which this one has removed. Taken counts the bytes that were stored from it.
+	Lost  bool `cbor:"11,keyasint,omitempty"`
+	Taken int  `cbor:"12,keyasint,omitempty"`
+}
+
+// These bound what a thief and a mailbox can make a device take from a lost one's slots. The bytes are twice the usual quota.
+const maxLostBytes, maxLostRevisions = 32 << 20, 4096
+
+// IsSpent reports whether nothing more is taken.
+func (a *Abandoned) IsSpent() bool {
+	return a.Lost && (a.Taken >= maxLostBytes || len(a.Aside) >= maxLostRevisions)
+}
+
+// isInherited reports whether it comes from the folder's earlier store.
+func (a *Abandoned) isInherited() bool { return a.Link != format.PublicKey{} }
+
+// HasSetAside reports whether a revision is among those.
+func (a *Abandoned) HasSetAside(ref format.Ref) bool {
+	return slices.Contains(a.Aside, ref.Hash.Short())
+}
+
+// SetAside adds one.
+func (pl *Places) SetAside(a *Abandoned, ref format.Ref) {
+	a.Aside = append(a.Aside, ref.Hash.Short())
+	pl.local.Tx.Mark(txn.State)
+}
+
+// NoteTaken counts bytes that are new to this device.
+func (pl *Places) NoteTaken(a *Abandoned, bytes int) {
+	a.Taken += bytes
+	pl.observer.Unsaved(true)
+}
+
+// IsRead reports whether a box has nothing more to give.
+func (a *Abandoned) IsRead(box wire.Name) bool {
+	left, shown := a.Unread[box]
+	return shown && len(left) == 0
+}
+
+// hasSlots reports whether this device can have written to a mailbox.
+func (pl *Places) hasSlots() bool {
+	all := pl.AllServers()
+	return all != nil && (len(all.Mailboxes) > 0 || pl.HasChangedServers())
+}
+
+// ownSlots stands for those of the present keys.
+func (pl *Places) ownSlots() *Abandoned {
+	a := &Abandoned{Writer: pl.local.ID, At: pl.local.Wall, Pos: pl.local.Pos, Age: pl.age()}
+	if _, removal := pl.Rendezvous(); removal != nil {
+		a.Removal = removal.Hash
+	}
+	return a
+}
+
+// NoteAbandoned comes before this device takes new keys.
+func (pl *Places) NoteAbandoned() {
+	if pl.trust.Self().Paired() && pl.hasSlots() && !pl.local.Backup {
+		pl.addAbandoned(pl.ownSlots())
+	}
+}
+
+// NoteLostDevice comes before a recovery from a backup that has its writer's key. That device may stay paired.
+func (pl *Places) NoteLostDevice() {
+	if a := pl.ownSlots(); pl.hasSlots() {
+		a.Link = pl.trust.Self().LinkDH
+		pl.addAbandoned(a)
+	}
+}
+
+// NoteRemoved comes before this device removes others, which may have left edits that nobody has read.
+func (pl *Places) NoteRemoved(leaving ...*membership.Member) {
+	for _, m := range leaving {
+		if a := pl.ownSlots(); m.Paired() && m.ID != pl.local.ID && pl.hasSlots() {
+			a.Writer, a.Link, a.Lost = m.ID, m.LinkDH, true
+			pl.addAbandoned(a)
+		}
+	}
+}
+
+// InheritAbandoned takes over the slots of the folder's earlier store, and those that it had yet to read.
+// known is as in Abandoned, for that store's last keys.
+func (pl *Places) InheritAbandoned(old *Places, known map[wire.Name]uint64) {
+	all := old.unexpired()
+	if old.hasSlots() {
+		all = append(all, old.ownSlots())
+		all[len(all)-1].Known = known
+	}
+	for _, earlier := range all {
+		a := *earlier
+		if a.Lost { // What that store has held of it comes with the hand-over.
+			a.Pos, a.Age, a.Read = 0, pl.age(), false
+			pl.addAbandoned(&a)
+			continue
+		}
+		if !a.isInherited() {
+			a.Link = old.trust.Roster().Get(a.Writer).LinkDH
+		}
+		a.Pos, a.Age, a.Read = 0, pl.age(), false // They were that store's.
+		// A head may name what only that store has. The hand-over brings copies, so nothing waits for the originals.
+		chain := old.local.Graph.Chain(a.Writer)
+		for _, n := range chain[max(len(chain)-maxHandedOver, 0):] {
+			a.Aside = append(a.Aside, n.Hash.Short())
+		}
+		for _, tip := range old.local.Graph.Frontier() {
+			a.Aside = append(a.Aside, tip.Hash.Short())
+		}
+		pl.addAbandoned(&a)
+	}
+	pl.local.Tx.Mark(txn.State)
+}
+
+// maxHandedOver is how far a slot's head may be behind the earlier store. One that is further is awaited until it expires.
+const maxHandedOver = 1024
+
+func (pl *Places) addAbandoned(a *Abandoned) {
+	// Any of them can be from just before a restore. So only one that has been read makes room.
+	all := slices.DeleteFunc(pl.unexpired(), func(o *Abandoned) bool { return o.Lost })
+	if i := slices.IndexFunc(all, func(o *Abandoned) bool { return o.Read }); i >= 0 && len(all) >= maxFormer && !a.Lost {
+		all = slices.Delete(all, i, i+1)
+	}
+	if a.Lost || len(all) < maxAbandoned {
+		all = append(all, a)
+	}
+	// Those of other devices need no key of their own, and must not crowd these out.
+	pl.state.Abandoned = slices.Concat(all, slices.DeleteFunc(pl.unexpired(), func(o *Abandoned) bool { return !o.Lost }))
+}
+
+// maxAbandoned is as many as there are earlier keys to open them with.
+const maxAbandoned = 16
+
+// NoteRead says that enough of its mailboxes have been read, in the places that are known so far.
+func (pl *Places) NoteRead(a *Abandoned, read bool) {
+	if a.Read != read {
+		a.Read = read
+		pl.observer.Unsaved(true)
+	}
+}
+
+// unexpired returns those that a mailbox may still have.
+func (pl *Places) unexpired() []*Abandoned {
+	return slices.DeleteFunc(slices.Clone(pl.state.Abandoned), func(a *Abandoned) bool {
+		writer := pl.trust.Roster().Get(a.Writer)
+		// A disk that is put back often starts with the date of its image. The step to the right one must not end the wait.
+		expired := pl.local.Since(a.At).Abs() > wire.Retention && pl.age()-a.Age > wire.Retention.Milliseconds()
+		return expired || a.IsSpent() || !a.isInherited() && (writer == nil || writer.Standing() != membership.Removed)
+	})
+}
+
+// Abandoned returns those that are still to be read, and whose writers are known.
+func (pl *Places) Abandoned() []*Abandoned {
+	return slices.DeleteFunc(pl.unexpired(), func(a *Abandoned) bool { return pl.trust.Roster().Get(a.Writer) == nil })
+}
+
+// IsAbandonedKey reports whether a link key is needed to read one, now or later.
+func (pl *Places) IsAbandonedKey(key format.PublicKey) bool {
+	return slices.ContainsFunc(pl.unexpired(), func(a *Abandoned) bool {
+		return a.Lost || a.Link == key || !a.isInherited() && pl.trust.Roster().Get(a.Writer).LinkDH == key
+	})
+}
+
+// PlacesOfAbandoned returns where the slots may be: where the folder was, and where a removal that it had forgotten took it.
+func (pl *Places) PlacesOfAbandoned(a *Abandoned) []crypt.Secret {
+	secrets, forgotten := []crypt.Secret{pl.secret}, 1
+	if a.isInherited() {
+		forgotten = maxFormer // The new store cannot tell those from the ones that came after the writer's last visit.
+	}
+	for _, r := range pl.trust.LatestFirst(pl.trust.Roster().Of(format.Remove)) {
+		switch {
+		case !r.Whole():
+		case a.isInherited() && slices.ContainsFunc(r.Op.Cuts, func(c format.Cut) bool { return c.Device == a.Writer }):
+		case a.Lost: // It may have missed any of the removals before its own.
+			if len(secrets) <= forgotten && (r.Hash == a.Removal || pl.trust.Get(r.Hash).Pos <= a.Pos) {
+				secrets = append(secrets, addressSecret(r))
+			}
+		case r.Hash == a.Removal:
+			secrets[0] = addressSecret(r)
+		case len(secrets) <= forgotten && pl.trust.Get(r.Hash).Pos > a.Pos && r.Time < a.At:
+			secrets = append(secrets, addressSecret(r))
+		}
+	}
+	return secrets
+}
+
+// SetUnread says what is left in one box.
+func (pl *Places) SetUnread(a *Abandoned, box wire.Name, left []wire.Mark) {
+	if a.Unread == nil {
+		a.Unread = map[wire.Name][]wire.Mark{}
+	}
+	a.Unread[box] = append([]wire.Mark{}, left...)
+	pl.observer.Unsaved(true)
+}
+
+// ForgetAbandoned says that enough boxes have been read.
+func (pl *Places) ForgetAbandoned(a *Abandoned) {
+	pl.state.Abandoned = slices.DeleteFunc(pl.unexpired(), func(o *Abandoned) bool { return o == a })
+	pl.local.Tx.Mark(txn.State | txn.Upkeep)
+}

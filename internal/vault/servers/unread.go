@@ -1,0 +1,45 @@
+package servers
+
+import (
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/local"
+	"keystead.example/keystead/internal/vault/mail"
+	"keystead.example/keystead/internal/vault/peers"
+	"keystead.example/keystead/internal/vault/trust"
+	"keystead.example/keystead/internal/vault/txn"
+)
+
+// Unread are those that one device has not read.
+type Unread struct {
+	state    *StoredUnread
+	local    *local.Store
+	trust    *trust.Acts
+	peers    *peers.List
+	gate     *mail.Gate
+	places   *Places
+	boxes    *StoredBoxes
+	observer BoxesObserver
+	tx       *txn.Tx
+}
+
+// StoredUnread is this package's share of the stored state.
+type StoredUnread struct {
+	// Doubted is when the latest week began in which strangers' deposits at an earlier address count.
+	Doubted int64 `cbor:"140,keyasint,omitempty"`
+	// FormerKeys are the link keys that the folder had before it was last paired again. The roster may not have them.
+	FormerKeys []format.PublicKey `cbor:"197,keyasint,omitempty"`
+	// FormerLeases are the counters up to which the folder held all that its identities had before it was paired again.
+	FormerLeases map[format.DeviceID]uint64 `cbor:"231,keyasint,omitempty"`
+	// FormerStatements are the last that the folder had heard from its peers by then. Their signatures have been checked.
+	FormerStatements map[format.DeviceID][]byte `cbor:"232,keyasint,omitempty"`
+}
+
+// NewUnread returns a replica's Unread.
+func NewUnread(
+	state *StoredUnread, local *local.Store, trust *trust.Acts, peers *peers.List, gate *mail.Gate, places *Places,
+	boxes *StoredBoxes, observer BoxesObserver,
+) *Unread {
+	return &Unread{
+		state: state, local: local, trust: trust, peers: peers, gate: gate, places: places, boxes: boxes, observer: observer, tx: local.Tx,
+	}
+}

@@ -1,0 +1,69 @@
+package servers
+
+import (
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/peers"
+	"keystead.example/keystead/internal/vault/txn"
+)
+
+// A device cannot open what a peer has left without knowing of it, unless that is for earlier keys which it has kept.
+// The peer writes again once it has heard of this device. Until then this one may be behind.
+
+// NoteUnopened notes that a mailbox has a peer's statement which this device cannot open.
+func (dp *Unread) NoteUnopened(id format.DeviceID, counter uint64) {
+	if p := dp.peers.Get(id); p != nil && counter > max(p.Unopened, p.Stated.Counter) {
+		p.Unopened, p.UnopenedAt = counter, dp.local.Wall
+		dp.tx.Mark(txn.Status)
+		dp.observer.Unsaved(true)
+	}
+}
+
+// NoteForgetful is NoteUnopened for a peer that has been restored since its last statement here. That statement may know this
+// device, and its disk no longer does. next is the counter of this device's next statement.
+func (dp *Unread) NoteForgetful(p *peers.Peer, place crypt.Secret, counter, next uint64) {
+	// Nothing proves whose slot it is, and at an earlier address a removed device can write one.
+	if current, _ := dp.places.Rendezvous(); place == current && counter != p.Forgetful {
+		p.Forgetful, p.ForgetfulAt = counter, next
+		dp.tx.Mark(txn.Status)
+		dp.observer.Unsaved(true)
+	}
+}
+
+// NoteUnopenedStranger is NoteUnopened for a writer that is unknown here. It may be any peer under new keys of its own.
+func (dp *Unread) NoteUnopenedStranger() {
+	for _, p := range dp.peers.All() {
+		// A newcomer has yet to learn who has been removed, and whose slots those are.
+		if p.Stated.Row(dp.local.ID) == nil && (p.Stated.Counter != 0 || dp.local.Joining == nil) {
+			dp.NoteUnopened(p.ID, dp.accountedFor(p)+1)
+		}
+	}
+}
+
+// LeftUnopened reports whether a peer may have changed since the last statement of its that is known here.
+// The sign is unproved, so it ends as soon as the peer shows that it knows this device. It also expires with the deposit,
+// but not on a device that no peer has ever answered, as after a recovery from a backup: that has not caught up with anyone.
+func (dp *Unread) LeftUnopened(p *peers.Peer) bool {
+	if p.Forgetful > p.Stated.Counter && p.Echoed < p.ForgetfulAt {
+		return true
+	}
+	return p.Stated.Row(dp.local.ID) == nil && p.Unopened > dp.accountedFor(p) &&
+		(dp.local.Since(p.UnopenedAt) < wire.Retention || !dp.peers.Any((*peers.Peer).HasEverEchoed))
+}
+
+// accountedFor returns the counter of a peer's last statement that is known here. A newcomer has none
+// of a peer that was away, and goes by the last that the others have heard.
+func (dp *Unread) accountedFor(p *peers.Peer) (counter uint64) {
+	if p.Stated.Counter != 0 {
+		return p.Stated.Counter
+	}
+	for _, other := range dp.peers.All() {
+		if row := other.Stated.Row(p.ID); row != nil {
+			counter = max(counter, row.Echo)
+		}
+	}
+	// Nobody echoes a statement of version 1. If its writer was this very folder, nobody ever will.
+	// The echoes also go with the keys of those who made them.
+	return max(counter, dp.formerCounter(p.ID))
+}

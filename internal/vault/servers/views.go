@@ -1,0 +1,74 @@
+package servers
+
+import (
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/serverlist"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/mail"
+	"keystead.example/keystead/internal/vault/peers"
+)
+
+// EditionsView is all that the layers above the replica may call of the Editions.
+type EditionsView interface {
+	Servers() *serverlist.List
+	Serial() uint64
+	Handovers() uint8
+	Due(cutOff bool) (Fetch, bool)
+	Fetch() (Fetch, bool)
+	Trails() bool
+	Fetched(began int64, succeeded bool, validator string)
+	Slow() bool
+	Outwaited()
+}
+
+// PlacesView is all that the layers above the replica may call of the Places.
+type PlacesView interface {
+	OwesHomeVisit() bool
+	VisitsHome() bool
+	NoteHomeVisit()
+	EarliestSerial() func(*peers.Peer) uint64
+	EarlierLists() (earlier []EarlierList, outdated func() bool)
+	KnowsList(p *peers.Peer) bool
+	OwnServers() []Own
+	EndedOwnServers() []EndedOwn
+	AllServers() *serverlist.List
+	HasChangedServers() bool
+	Swept() int64
+	SetSwept(wall int64)
+	FormerPlaces() []Former
+	Abandoned() []*Abandoned
+	PlacesOfAbandoned(a *Abandoned) []crypt.Secret
+	SetUnread(a *Abandoned, box wire.Name, left []wire.Mark)
+	ForgetAbandoned(a *Abandoned)
+	NoteTaken(a *Abandoned, bytes int)
+	NoteRead(a *Abandoned, read bool)
+	HomeSecret() crypt.Secret
+	Convictions() []*format.Fault
+	Convicted(server wire.Key) bool
+	Rendezvous() (crypt.Secret, *format.Revision)
+}
+
+// BoxesView is all that the layers above the replica may call of the Boxes.
+type BoxesView interface {
+	Box(name wire.Name) *Box
+	LastReceipt(name wire.Name) (format.Receipt, bool)
+	KeepBoxes(inUse map[wire.Name]bool)
+	OuterVisits() OuterVisits
+	SetOuterVisits(visits OuterVisits)
+	Resumed(name wire.Name) uint64
+	AllowDeposits(name wire.Name)
+}
+
+// UnreadView is all that the layers above the replica may call of the Unread.
+type UnreadView interface {
+	NoteHead(box *Box, place crypt.Secret, slot *wire.Slot, m *mail.Mail)
+	OwnLinkKeys() []format.PublicKey
+	WasOwnKey(key format.PublicKey) bool
+	NoteFormerKeys(keys []format.PublicKey)
+	MayBeMet(u Unmet) bool
+	HasUnmet() bool
+	NoteUnopened(id format.DeviceID, counter uint64)
+	NoteForgetful(p *peers.Peer, place crypt.Secret, counter, next uint64)
+	NoteUnopenedStranger()
+}
