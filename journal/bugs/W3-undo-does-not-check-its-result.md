@@ -17,7 +17,7 @@ Cases: `undo-of-rm-mixes-two-records`, `undo-of-twins-rm-trashes-live-record`, `
 and the editor guessed who had been a rival from writes that the same undo took back.
 
 **Fix.**
-- `checkUndo` applies the draft to a copy of the records that it could affect (`preview`), and refuses unless they show what [the package's comment](../../internal/vault/records/undo/doc.go) says.
+- `checkUndo` applies the draft to a copy of the records that it could affect (`preview`), and refuses unless they show what [the package's comment](../../internal/vault/records/edit/doc.go) says.
 - One walk, `statesBefore`, finds the states beneath the undone ones. It goes by the state that each author was shown, and a forgotten one never counts as a delete.
 - Paths are given out in one place, before anything is written, and leave the undone writes out of account. The editor knows nothing of rivals any more.
 
