@@ -161,6 +161,7 @@ To understand today's design, start with these:
 | | [storm-on-a-network](storm-on-a-network.md) | 600,000 devices, and 20,000 real ones, on many machines |
 | | [which-forgeries-arrive](which-forgeries-arrive.md) | owing a log entry for each forgery that a device takes |
 | | [final-seeds](final-seeds.md), [final-checks](final-checks.md) | the seeds, cases, power cuts and fuzzers of 0.6.0 |
+| | [the-last-sweep](the-last-sweep.md) | the seeds, cases and restores of 0.8.0 |
 | | [limits](limits.md) | each limit and each attacker, with the argument |
 | | [promises](promises.md) | checking the manual's promises from outside |
 | | [the-manuals-promises](the-manuals-promises.md) | where the manual of 0.6.0 contradicted itself |

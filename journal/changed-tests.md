@@ -1442,3 +1442,8 @@ So the old test was right, but a timer decided whether it met that case. It now 
 
 `TestAnUpdateOfTheNameAloneLeavesANewerPassword` was expected to fail, and is deleted. Nothing was fixed. It made the same calls as `TestAnUpdateSavesItsPasswordAlsoIfThePageWasGivenIt`, and wanted the opposite.
 A page sends a new name with the password that it was given, and the record has a newer one by then. The owner may mean that pair, so the conflict that keeps both passwords is right, and the second test holds it.
+
+## A restored device with two next steps
+
+`settle` took one next step on each device. In default seed 7310094 a restored device needed two: to remove a peer that was gone, and to acknowledge its alarm, so that its newcomer stops waiting for a second copy. It took the first, and then blamed the product for an edit that was still local-only.
+It now removes such peers first, asks for agreement, and then takes the other steps, each once. What it demands afterwards is unchanged. The scenario `copy-pairs-its-copy-again-and-awaits-a-gone-peer` failed 3 seeds of 3 before. This has had no second reader.

@@ -26,6 +26,7 @@ The letter gives the kind: **L** lost data or a false "synced", **S** security, 
 - [A keeper that is put back from a backup signs before it has caught up, and a sync can then miss an edit](a-restored-keeper-signs-before-it-has-caught-up.md)
 - [A removed device under new keys can fail a newcomer's `sync` for a week](a-thief-poses-as-a-stranger.md)
 - [A thief can use up a vault's identities](a-thief-uses-up-the-identities.md)
+- [An accepted value outlives a purge by 0.6.0](an-accepted-value-outlives-a-purge-by-0.6.0.md)
 - [A disk that goes back to 0.7.0 writes over what 0.8.0 had left in its slot](an-earlier-release-overwrites-a-left-edit.md)
 - [An edit can expire early behind a large backlog](an-edit-expires-early-behind-a-large-backlog.md)
 - [An edit takes minutes if only the outer mailboxes deliver](an-edit-is-late-through-the-outer-mailboxes.md)

@@ -14,14 +14,24 @@ import (
 
 // Copies and restores may end in an alarm. The owner then takes the next step that it names, and that must work.
 
-// followAlarms takes those steps, and reports whether there was any.
+// removeAwaited removes the gone peers for which a restored device waits, and reports whether there was any.
+// It goes first, since the same device may have an alarm about a copy too.
+func (w *world) removeAwaited() (acted bool) {
+	for _, d := range slices.Backward(w.survivors()) {
+		if !w.awaitsOnlyGone(d) {
+			continue
+		}
+		for _, p := range d.Core.Replica.Rollback.Sources() {
+			acted = d.command(func(c *core.Core) error { return c.Remove(p.ID) }) == nil || acted
+		}
+	}
+	return acted
+}
+
+// followAlarms takes the other steps, and reports whether there was any.
 func (w *world) followAlarms() (acted bool) {
 	for _, d := range slices.Backward(w.survivors()) {
 		switch {
-		case w.awaitsOnlyGone(d):
-			for _, p := range d.Core.Replica.Rollback.Sources() {
-				acted = d.command(func(c *core.Core) error { return c.Remove(p.ID) }) == nil || acted
-			}
 		case !d.raised(findings.Restored, "", true):
 		case len(w.foldersOf(d.ID)) > 1:
 			acted = d.command(func(c *core.Core) error { return c.Replica.Renew(d.nextKeys(), crypt.Wrapped{}, true) }) == nil || acted
