@@ -1433,6 +1433,7 @@ A second reader, a model that wrote none of the ten sections above, compared eac
 | A planted bug | As strict. Planted again, it was caught by the new scenario | |
 | The handshake's timeout | As strict. Each try has a new server, so its count is of that try alone | |
 | The store's limit | **Looser** | It wants every head taken at once, as before |
+| [The proxy's meter](bugs/C1-the-kernel-answers-a-closed-socket.md), which came later | As strict for the program, which has no socket that could send what is now left out. A datagram or data to anything but the proxy still fails it | |
 
 **The store's limit: the cause is now shown.** A measuring in the fsync of the seventh part found 7,348,627 bytes used and 1,049,467 under way, which is 9,486 over 8 MiB.
 So the old test was right, but a timer decided whether it met that case. It now holds up the service's measurings, and measures between commits itself.

@@ -10,12 +10,12 @@ import (
 	"keystead.example/keystead/internal/testrun"
 )
 
-// forEachLaterStory goes through the stored data of releases 0.6.0 and 0.7.0.
+// forEachLaterStory goes through the stored data of releases 0.6.0 to 0.8.0.
 func forEachLaterStory(t *testing.T, test func(f *storedStory)) {
 	testrun.Long(t)
 	t.Parallel()
-	both := []string{"plain", "held", "housekeeping", "moved"}
-	for release, stories := range map[string][]string{"release-6": both, "release-7": append(both, "held-purge", "crossed")} {
+	each := []string{"plain", "held", "housekeeping", "moved"}
+	for release, stories := range map[string][]string{"release-6": each, "release-7": append(each, "held-purge", "crossed"), "release-8": each} {
 		for _, story := range stories {
 			subtest(t, release+"/"+story, func(t *testing.T) {
 				f := &storedStory{world: &world{TB: t}, ending: ending{devices: []string{"laptop", "nas"}}}
