@@ -34,11 +34,6 @@ type Attic struct {
 	ahead ahead
 }
 
-// NewAttic returns an empty attic. age returns the time that the store has lived through, in milliseconds.
-func NewAttic(store *local.Store, acts *trust.Acts, others *peers.List, checkpoints *Set, age func() int64, seal crypt.SealFunc) *Attic {
-	return &Attic{local: store, trust: acts, peers: others, checkpoints: checkpoints, age: age, seal: seal}
-}
-
 // Files returns the notes, oldest first. The caller must not change them.
 func (at *Attic) Files() []AtticFile { return at.files }
 

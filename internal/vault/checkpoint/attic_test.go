@@ -30,7 +30,7 @@ func TestAFileExpiresByTheStoresAgeOrByATimeThatHasSurelyCome(t *testing.T) {
 }
 
 func TestAFileWrittenAheadCountsFromTheErasureAndOnlyWhileItIsKept(t *testing.T) {
-	at := NewAttic(local.New(nil), nil, nil, nil, func() int64 { return 900 }, nil)
+	at := &Attic{local: local.New(nil), age: func() int64 { return 900 }}
 	kept, gone := format.Hash{1}, format.Hash{2}
 	at.files, at.ahead = []AtticFile{{Name: "kept", Age: 1, Date: 1}, {Name: "gone"}}, ahead{kept: "kept", gone: "gone"}
 	at.ExpireFiles(func(f AtticFile) bool { return f.Name == "gone" })

@@ -15,6 +15,7 @@ import (
 )
 
 // Lineage traces one device's seals, and remembers the result for as long as they and the roster stay the same.
+// In a backup it checks the store's own seals like any other.
 type Lineage struct {
 	local       *local.Store
 	trust       *trust.Acts
@@ -24,13 +25,6 @@ type Lineage struct {
 	carried     *carried.List
 
 	traced *Traced
-}
-
-// NewLineage returns a Lineage. In a backup it checks the store's own seals like any other.
-func NewLineage(
-	store *local.Store, acts *trust.Acts, sealed *trust.Seals, others *peers.List, checkpoints *Set, outside *carried.List,
-) *Lineage {
-	return &Lineage{local: store, trust: acts, seals: sealed, peers: others, checkpoints: checkpoints, carried: outside}
 }
 
 // oldAgreed returns what those checkpoints have of an unpaired member's edits of version 1, and its bounds do not.

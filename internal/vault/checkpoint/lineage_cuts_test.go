@@ -8,22 +8,14 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/carried"
-	"keystead.example/keystead/internal/vault/checkpoint"
-	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/old/legacy"
-	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/replica/replicatest"
-	"keystead.example/keystead/internal/vault/trust"
 )
 
 func TestACutNamesAnOldEditOnlyOnceItsSealIsWholeAndGenuine(t *testing.T) {
 	for _, forged := range []bool{false, true} {
 		s := replicatest.NewOldStore(t)
-		reader := trust.NewSeals(s.Store, s.Acts)
-		others := peers.NewList(s.Store, s.Acts, reader)
-		checkpoints := checkpoint.NewSet(s.Store, s.Findings, s.Acts, reader, others, history.Span)
-		cuts := checkpoint.NewLineage(s.Store, s.Acts, reader, others, checkpoints, carried.New(s.Store, s.Acts))
+		checkpoints, cuts := s.History.Checkpoints, s.History.Lineage
 
 		signer := s.Keys
 		if forged {

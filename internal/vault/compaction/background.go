@@ -6,66 +6,17 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/content"
-	"keystead.example/keystead/internal/vault/erase"
 	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/local"
-	"keystead.example/keystead/internal/vault/status"
-	"keystead.example/keystead/internal/vault/trust"
 	"keystead.example/keystead/internal/vault/txn"
-	"keystead.example/keystead/internal/vault/wanted"
 )
 
 // Background is what waits for one device's driver.
 type Background struct {
-	local       *local.Store
-	trust       *trust.Acts
-	checkpoints *checkpoint.Set
-	lineage     *checkpoint.Lineage
-	attic       *checkpoint.Attic
-	basis       *content.Basis
-	current     *content.Current
-	wanted      *wanted.Chunks
-	readback    *wanted.Readback
-	reader      *content.Replayer
-	horizon     *erase.Horizon
-	checker     *Checker
-	status      *status.Reporter
-	eraser      *erase.Eraser
-	summaries   *Writer
-	from        int
-	observer    BackgroundObserver
-	replica     BackgroundReplica
-	tx          *txn.Tx
-	chunks      *local.ChunkSet
+	*shared
 
 	work      pending
 	glance    glance
 	onlyReads bool // see ReadAhead
-}
-
-// BackgroundObserver is the part of replica.Observer that the Background calls.
-type BackgroundObserver interface {
-	CheckpointDue()
-}
-
-// BackgroundReplica is all that the Background may ask of the replica.
-type BackgroundReplica interface {
-	Tick()
-	Merge(n *history.Node, body []byte)
-	Review()
-}
-
-// NewBackground returns a replica's Background.
-func NewBackground(
-	local *local.Store, trust *trust.Acts, checkpoints *checkpoint.Set, lineage *checkpoint.Lineage, attic *checkpoint.Attic, basis *content.Basis,
-	current *content.Current, wanted *wanted.Chunks, reader *content.Replayer, horizon *erase.Horizon, checker *Checker, status *status.Reporter, eraser *erase.Eraser,
-	readback *wanted.Readback, summaries *Writer, from int, observer BackgroundObserver, replica BackgroundReplica,
-) *Background {
-	return &Background{
-		local: local, trust: trust, checkpoints: checkpoints, lineage: lineage, attic: attic, basis: basis, current: current, wanted: wanted,
-		reader: reader, horizon: horizon, checker: checker, status: status, eraser: eraser, summaries: summaries, from: from, observer: observer,
-		readback: readback, replica: replica, tx: local.Tx, chunks: local.Chunks,
-	}
 }
 
 // Merging, checking a checkpoint, writing one and erasing all take time in proportion to the vault. In a large one a
@@ -97,7 +48,7 @@ func (aw *Background) HoldsUpErasing() bool {
 
 // mayWorkAside reports whether work could be left to the driver. Repairs are not: they read the store as they go.
 func (aw *Background) mayWorkAside() bool {
-	return aw.from != 0 && !aw.work.hurried && aw.needsNoRepair()
+	return aw.local.AsideFrom != 0 && !aw.work.hurried && aw.needsNoRepair()
 }
 
 func (aw *Background) needsNoRepair() bool {
@@ -112,12 +63,12 @@ func (aw *Background) worksAside() bool {
 	size := 0
 	for _, k := range aw.checkpoints.Unshed() {
 		for _, h := range k.SnapshotChunks() {
-			if size += aw.chunks.Size(h); size >= aw.from {
+			if size += aw.chunks.Size(h); size >= aw.local.AsideFrom {
 				return true
 			}
 		}
 	}
-	return slices.ContainsFunc(aw.local.Graph.Log(), func(n *history.Node) bool { size += n.Size; return size >= aw.from })
+	return slices.ContainsFunc(aw.local.Graph.Log(), func(n *history.Node) bool { size += n.Size; return size >= aw.local.AsideFrom })
 }
 
 // Busy reports whether work that was set aside is yet to be done.

@@ -29,7 +29,7 @@ func (aw *Background) erasesAside() bool {
 	for h := range aw.chunks.Known() {
 		size += int64(aw.chunks.Size(h))
 	}
-	return aw.worksAside() || aw.mayWorkAside() && size >= readsFaster*int64(aw.from)
+	return aw.worksAside() || aw.mayWorkAside() && size >= readsFaster*int64(aw.local.AsideFrom)
 }
 
 func (aw *Background) prepareErasure(turn txn.Turn) {

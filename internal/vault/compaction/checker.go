@@ -7,38 +7,14 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/content"
-	"keystead.example/keystead/internal/vault/erase"
 	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/trust"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
 // Checker gives one device's verdicts.
-type Checker struct {
-	local       *local.Store
-	findings    *findings.List
-	trust       *trust.Acts
-	checkpoints *checkpoint.Set
-	lineage     *checkpoint.Lineage
-	basis       *content.Basis
-	reader      *content.Replayer
-	horizon     *erase.Horizon
-	tx          *txn.Tx
-}
-
-// NewChecker returns a replica's Checker.
-func NewChecker(
-	local *local.Store, findings *findings.List, trust *trust.Acts, checkpoints *checkpoint.Set, lineage *checkpoint.Lineage, basis *content.Basis,
-	reader *content.Replayer, horizon *erase.Horizon,
-) *Checker {
-	return &Checker{
-		local: local, findings: findings, trust: trust, checkpoints: checkpoints, lineage: lineage, basis: basis, reader: reader, horizon: horizon,
-		tx: local.Tx,
-	}
-}
+type Checker struct{ *shared }
 
 // An unlocked device that holds all that a checkpoint stands for merges it again. Honest devices cannot
 // differ, so on a mismatch it raises the alarm, goes on without that checkpoint, and writes one that supersedes it.

@@ -3,90 +3,33 @@ package compaction
 import (
 	"bytes"
 	"crypto/sha256"
-	"io"
 	"math/big"
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/carried"
 	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/content"
-	"keystead.example/keystead/internal/vault/erase"
 	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/old/legacy"
 	"keystead.example/keystead/internal/vault/old/repair"
-	"keystead.example/keystead/internal/vault/peering"
 	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/status"
 	"keystead.example/keystead/internal/vault/trust"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
 // Writer writes one device's checkpoints.
 type Writer struct {
-	local       *local.Store
-	trust       *trust.Acts
-	seals       *trust.Seals
-	peers       *peers.List
-	checkpoints *checkpoint.Set
-	lineage     *checkpoint.Lineage
-	carried     *carried.List
-	basis       *content.Basis
-	unfinished  *content.Unfinished
-	current     *content.Current
-	contact     *peering.Contact
-	reader      *content.Replayer
-	horizon     *erase.Horizon
-	status      *status.Reporter
-	repairer    *repair.Repairer
-	access      *content.Access
-	keys        *keys.Ring
-	rand        io.Reader
-	observer    WriterObserver
-	replica     WriterReplica
-	tx          *txn.Tx
-	chunks      *local.ChunkSet
+	*shared
 
 	state *StoredFailure
-}
-
-// WriterObserver is the part of replica.Observer that the Writer calls.
-type WriterObserver interface {
-	CheckpointDue()
-}
-
-// WriterReplica is all that the Writer may ask of the replica.
-type WriterReplica interface {
-	Records() (*records.State, error)
-	IsPutOff(k *checkpoint.Checkpoint) bool
-	Review()
-	ShareKeys(forWriting bool) error
-	Sign(h format.Header) (*format.Revision, error)
-	Writable() error
-	WritingKey() format.KeyID
 }
 
 // StoredFailure is this package's share of the stored state.
 type StoredFailure struct {
 	// TooLarge says that the checkpoint for a purge did not fit.
 	TooLarge tooLarge `cbor:"320,keyasint,omitzero"`
-}
-
-// NewWriter returns a replica's Writer.
-func NewWriter(
-	state *StoredFailure, local *local.Store, trust *trust.Acts, seals *trust.Seals, peers *peers.List,
-	checkpoints *checkpoint.Set, lineage *checkpoint.Lineage, carried *carried.List, basis *content.Basis, unfinished *content.Unfinished, current *content.Current,
-	contact *peering.Contact, reader *content.Replayer, horizon *erase.Horizon, status *status.Reporter, repairer *repair.Repairer, keys *keys.Ring, rand io.Reader,
-	access *content.Access, observer WriterObserver, replica WriterReplica,
-) *Writer {
-	return &Writer{
-		state: state, local: local, trust: trust, seals: seals, peers: peers, checkpoints: checkpoints, lineage: lineage, carried: carried,
-		basis: basis, unfinished: unfinished, current: current, contact: contact, reader: reader, horizon: horizon, status: status,
-		repairer: repairer, access: access, keys: keys, rand: rand, observer: observer, replica: replica, tx: local.Tx, chunks: local.Chunks,
-	}
 }
 
 // bitsOf encodes which of a checkpoint's attachments are marked.

@@ -7,26 +7,15 @@ import (
 	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/keys"
-	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/peers"
-	"keystead.example/keystead/internal/vault/trust"
 )
 
 // Access reads the grants for one device.
 type Access struct {
-	local       *local.Store
-	trust       *trust.Acts
-	peers       *peers.List
-	checkpoints *checkpoint.Set
-	keys        *keys.Ring
+	*shared
 
 	grants  keys.Grants
 	onPaper map[format.KeyID]bool // the answer of paperKeys
-}
-
-// NewAccess returns a replica's Access.
-func NewAccess(local *local.Store, trust *trust.Acts, peers *peers.List, checkpoints *checkpoint.Set, keys *keys.Ring) *Access {
-	return &Access{local: local, trust: trust, peers: peers, checkpoints: checkpoints, keys: keys}
 }
 
 // An edit or a snapshot can arrive without its content key, which was granted only to the devices that its author

@@ -6,20 +6,13 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/peers"
-	"keystead.example/keystead/internal/vault/trust"
 )
 
 // Basis judges one device's checkpoints.
 type Basis struct {
-	local       *local.Store
-	trust       *trust.Acts
-	checkpoints *checkpoint.Set
-	lineage     *checkpoint.Lineage
-	access      *Access
-	chunks      *local.ChunkSet
+	*shared
 
 	state         *StoredDebts
 	owesGivenUp   bool // it has edits that the active checkpoints lack, as of the last search
@@ -30,15 +23,6 @@ type Basis struct {
 type StoredDebts struct {
 	// Unreserved lasts from an upgrade until the first unlock, if an earlier release's restore may need reserves.
 	Unreserved *Unreserved `cbor:"250,keyasint,omitempty"`
-}
-
-// NewBasis returns a replica's Basis.
-func NewBasis(
-	state *StoredDebts, local *local.Store, trust *trust.Acts, checkpoints *checkpoint.Set, lineage *checkpoint.Lineage, access *Access,
-) *Basis {
-	return &Basis{
-		state: state, local: local, trust: trust, checkpoints: checkpoints, lineage: lineage, access: access, chunks: local.Chunks,
-	}
 }
 
 // OwesGivenUp reports whether the device had edits that the checkpoints in use lack, at the last search.

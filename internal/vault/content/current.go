@@ -6,28 +6,17 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/keys"
-	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/old/legacy"
 	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/trust"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
 // Current is one device's merged records, and what it remembers of them.
 type Current struct {
-	local       *local.Store
-	trust       *trust.Acts
-	checkpoints *checkpoint.Set
-	lineage     *checkpoint.Lineage
-	access      *Access
-	unfinished  *Unfinished
-	keys        *keys.Ring
-	observer    Observer
+	*shared
 	outdateWork func()
-	tx          *txn.Tx
 
 	state      *StoredCounts
 	records    *records.State // nil until needed
@@ -35,11 +24,6 @@ type Current struct {
 	// oldMerged is what went into the records of version 1.
 	oldMerged *legacy.Merged
 	shown     shownRecords
-}
-
-// Observer is the part of replica.Observer that this package calls.
-type Observer interface {
-	Unsaved(soon bool)
 }
 
 // StoredCounts is this package's share of the stored state.
@@ -52,17 +36,6 @@ type StoredCounts struct {
 	Rivals    int  `cbor:"618,keyasint,omitempty"`
 	// Moves are the edits that tell of a move to a new vault, or take that back, in the order in which they came.
 	Moves []wordOfMove `cbor:"612,keyasint,omitempty"`
-}
-
-// NewCurrent returns a replica's Current.
-func NewCurrent(
-	state *StoredCounts, local *local.Store, trust *trust.Acts, checkpoints *checkpoint.Set, lineage *checkpoint.Lineage, access *Access,
-	unfinished *Unfinished, keys *keys.Ring, observer Observer, outdateWork func(),
-) *Current {
-	return &Current{
-		state: state, local: local, trust: trust, checkpoints: checkpoints, lineage: lineage, access: access, unfinished: unfinished,
-		keys: keys, observer: observer, outdateWork: outdateWork, tx: local.Tx,
-	}
 }
 
 // OldMerged returns what has gone into the records of format version 1, or nil.

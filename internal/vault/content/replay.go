@@ -14,38 +14,14 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
-	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/codec"
-	"keystead.example/keystead/internal/vault/trust"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
 // Replayer reads one device's store.
-type Replayer struct {
-	local       *local.Store
-	trust       *trust.Acts
-	checkpoints *checkpoint.Set
-	lineage     *checkpoint.Lineage
-	access      *Access
-	current     *Current
-	keys        *keys.Ring
-	tx          *txn.Tx
-	chunks      *local.ChunkSet
-}
-
-// NewReplayer returns a replica's Replayer.
-func NewReplayer(
-	local *local.Store, trust *trust.Acts, checkpoints *checkpoint.Set, lineage *checkpoint.Lineage, access *Access, current *Current,
-	keys *keys.Ring,
-) *Replayer {
-	return &Replayer{
-		local: local, trust: trust, checkpoints: checkpoints, lineage: lineage, access: access, current: current, keys: keys, tx: local.Tx,
-		chunks: local.Chunks,
-	}
-}
+type Replayer struct{ *shared }
 
 var errOvertaken = errors.New("the device has changed meanwhile")
 

@@ -23,7 +23,7 @@ func newReader(t *testing.T) (*content.Replayer, *replicatest.OldStore) {
 	s := replicatest.NewOldStore(t)
 	ring := keys.NewRing(s.Vault, crypt.Keyring{heldKey: {1}})
 	s.Locked = false
-	return content.NewReplayer(s.Store, s.Acts, nil, nil, nil, nil, &ring), s
+	return content.New(nil, nil, s.History, &ring, nil, nil).Replayer, s
 }
 
 func everyEdit() func(format.Ref) bool { return func(format.Ref) bool { return true } }

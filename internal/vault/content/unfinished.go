@@ -4,30 +4,13 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/peers"
-	"keystead.example/keystead/internal/vault/trust"
 )
 
 // Unfinished finds the large edits of which one device has only a part.
-type Unfinished struct {
-	local       *local.Store
-	findings    *findings.List
-	trust       *trust.Acts
-	peers       *peers.List
-	checkpoints *checkpoint.Set
-	basis       *Basis
-}
-
-// NewUnfinished returns a replica's Unfinished.
-func NewUnfinished(
-	local *local.Store, findings *findings.List, trust *trust.Acts, peers *peers.List, checkpoints *checkpoint.Set, basis *Basis,
-) *Unfinished {
-	return &Unfinished{local: local, findings: findings, trust: trust, peers: peers, checkpoints: checkpoints, basis: basis}
-}
+type Unfinished struct{ *shared }
 
 // A large edit is several revisions, which arrive one by one. The merged records have each as it comes, since
 // checkpoints are checked by what is held. The owner is shown records without them until the last has come.

@@ -6,66 +6,19 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/agreement"
 	"keystead.example/keystead/internal/vault/checkpoint"
-	"keystead.example/keystead/internal/vault/content"
-	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/kv"
-	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/peering"
 	"keystead.example/keystead/internal/vault/peers"
-	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/timeline"
-	"keystead.example/keystead/internal/vault/trust"
 	"keystead.example/keystead/internal/vault/txn"
-	"keystead.example/keystead/internal/vault/wanted"
 )
 
 // Eraser erases one device's history, and keeps its ledger of confirmed removals.
 type Eraser struct {
-	local       *local.Store
-	findings    *findings.List
-	trust       *trust.Acts
-	peers       *peers.List
-	checkpoints *checkpoint.Set
-	lineage     *checkpoint.Lineage
-	attic       *checkpoint.Attic
-	timeline    *timeline.Timeline
-	basis       *content.Basis
-	unfinished  *content.Unfinished
-	current     *content.Current
-	wanted      *wanted.Chunks
-	readback    *wanted.Readback
-	reader      *content.Replayer
-	horizon     *Horizon
-	acks        *peering.Acks
-	replica     Replica
-	tx          *txn.Tx
-	chunks      *local.ChunkSet
+	*shared
+	acks *peering.Acks
 
 	confirmed *agreement.Ledger // nil until ledger has read it
-}
-
-// Replica is all that this package may ask of the replica.
-type Replica interface {
-	Records() (*records.State, error)
-	WriteCheckpoint()
-	Advanced()
-	PutsOffErasing(k *checkpoint.Checkpoint) bool
-	RebuildGraph(nodes []*history.Node)
-	Review()
-}
-
-// NewEraser returns a replica's Eraser.
-func NewEraser(
-	local *local.Store, findings *findings.List, trust *trust.Acts, peers *peers.List, checkpoints *checkpoint.Set, lineage *checkpoint.Lineage, attic *checkpoint.Attic,
-	timeline *timeline.Timeline, basis *content.Basis, unfinished *content.Unfinished, current *content.Current, wanted *wanted.Chunks,
-	readback *wanted.Readback, reader *content.Replayer, horizon *Horizon, acks *peering.Acks, replica Replica,
-) *Eraser {
-	return &Eraser{
-		local: local, findings: findings, trust: trust, peers: peers, checkpoints: checkpoints, lineage: lineage, attic: attic, timeline: timeline, basis: basis,
-		unfinished: unfinished, current: current, wanted: wanted, readback: readback, reader: reader, horizon: horizon, acks: acks.WithAllBrowsers(), replica: replica,
-		tx: local.Tx, chunks: local.Chunks,
-	}
 }
 
 // Erasing is the one step that a later removal cannot undo. So a device erases only to a checkpoint that is

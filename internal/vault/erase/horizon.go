@@ -1,52 +1,24 @@
 package erase
 
 import (
-	"io"
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/checkpoint"
-	"keystead.example/keystead/internal/vault/content"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
-	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/old/legacy"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/timeline"
-	"keystead.example/keystead/internal/vault/trust"
-	"keystead.example/keystead/internal/vault/txn"
 )
 
 // Horizon is one device's line, and its notes of the purges above that.
 type Horizon struct {
-	local       *local.Store
-	seals       *trust.Seals
-	checkpoints *checkpoint.Set
-	lineage     *checkpoint.Lineage
-	attic       *checkpoint.Attic
-	timeline    *timeline.Timeline
-	access      *content.Access
-	reader      *content.Replayer
-	keys        *keys.Ring
-	rand        io.Reader
-	tx          *txn.Tx
-	chunks      *local.ChunkSet
+	*shared
 
 	oldLine []byte // the value of oldFinalKey
 	// purging says of some stored edits whether they have a purge, to spare reading them again.
 	purging map[format.Hash]bool
-}
-
-// NewHorizon returns a replica's Horizon.
-func NewHorizon(
-	local *local.Store, seals *trust.Seals, checkpoints *checkpoint.Set, lineage *checkpoint.Lineage, attic *checkpoint.Attic, timeline *timeline.Timeline,
-	access *content.Access, reader *content.Replayer, keys *keys.Ring, rand io.Reader,
-) *Horizon {
-	return &Horizon{
-		local: local, seals: seals, checkpoints: checkpoints, lineage: lineage, attic: attic, timeline: timeline, access: access,
-		reader: reader, keys: keys, rand: rand, tx: local.Tx, chunks: local.Chunks,
-	}
 }
 
 // OldLine returns the line as release 0.4.0 drew it, or nil once it has been drawn anew.

@@ -11,11 +11,8 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/checkpoint"
-	"keystead.example/keystead/internal/vault/content"
-	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/local"
-	"keystead.example/keystead/internal/vault/mail"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/transfer"
 	"keystead.example/keystead/internal/vault/trust"
@@ -23,31 +20,7 @@ import (
 )
 
 // Past reads one device's store and attic.
-type Past struct {
-	local       *local.Store
-	trust       *trust.Acts
-	seals       *trust.Seals
-	checkpoints *checkpoint.Set
-	lineage     *checkpoint.Lineage
-	gate        *mail.Gate
-	reader      *content.Replayer
-	horizon     *Horizon
-	keys        *keys.Ring
-	present     func() (*records.State, error)
-	tx          *txn.Tx
-	chunks      *local.ChunkSet
-}
-
-// NewPast returns a replica's Past.
-func NewPast(
-	local *local.Store, trust *trust.Acts, seals *trust.Seals, checkpoints *checkpoint.Set, lineage *checkpoint.Lineage, gate *mail.Gate,
-	reader *content.Replayer, horizon *Horizon, keys *keys.Ring, present func() (*records.State, error),
-) *Past {
-	return &Past{
-		local: local, trust: trust, seals: seals, checkpoints: checkpoints, lineage: lineage, gate: gate, reader: reader, horizon: horizon,
-		keys: keys, present: present, tx: local.Tx, chunks: local.Chunks,
-	}
-}
+type Past struct{ *shared }
 
 // addTrimmed takes an entry of a txn.AtticFile into a past, if it is such a piece.
 func (pr *Past) addTrimmed(p *History, w kv.Write) {
@@ -84,7 +57,7 @@ func (pr *Past) Vanished(paper *crypt.Device, files iter.Seq[txn.AtticFile]) (v 
 	if paper.Identity.ID() != pr.trust.Roster().Paper.ID {
 		return nil, nil, ErrPaperKey
 	}
-	present, err := pr.present()
+	present, err := pr.replica.Records()
 	if err != nil {
 		return nil, nil, err
 	}

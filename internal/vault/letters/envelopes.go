@@ -2,37 +2,22 @@ package letters
 
 import (
 	"errors"
-	"io"
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/mail"
 	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/peers"
-	"keystead.example/keystead/internal/vault/servers"
-	"keystead.example/keystead/internal/vault/trust"
-	"keystead.example/keystead/internal/vault/txn"
 )
 
 // Envelopes seals and opens one device's envelopes.
 type Envelopes struct {
-	local  *local.Store
-	trust  *trust.Acts
-	peers  *peers.List
-	places *servers.Places
-	rand   io.Reader
-	tx     *txn.Tx
+	*shared
 
 	post        *crypt.Post
 	earlierSeal crypt.Secret
 	release     string
-}
-
-// NewEnvelopes returns a replica's Envelopes.
-func NewEnvelopes(local *local.Store, trust *trust.Acts, peers *peers.List, places *servers.Places, rand io.Reader) *Envelopes {
-	return &Envelopes{local: local, trust: trust, peers: peers, places: places, rand: rand, tx: local.Tx}
 }
 
 // UseKeys follows each change of the device's link key. earlierSeal is the secret under which its earlier keys are stored.

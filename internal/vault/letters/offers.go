@@ -8,37 +8,12 @@ import (
 	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/content"
 	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/local"
-	"keystead.example/keystead/internal/vault/peering"
 	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/trust"
-	"keystead.example/keystead/internal/vault/wanted"
 )
 
 // Offers chooses from what one device holds.
-type Offers struct {
-	local       *local.Store
-	trust       *trust.Acts
-	seals       *trust.Seals
-	peers       *peers.List
-	checkpoints *checkpoint.Set
-	wanted      *wanted.Chunks
-	contact     *peering.Contact
-	rollback    *peering.Rollback
-	acks        *peering.Acks
-	chunks      *local.ChunkSet
-}
-
-// NewOffers returns a replica's Offers.
-func NewOffers(
-	local *local.Store, trust *trust.Acts, seals *trust.Seals, peers *peers.List, checkpoints *checkpoint.Set, wanted *wanted.Chunks,
-	contact *peering.Contact, rollback *peering.Rollback, acks *peering.Acks,
-) *Offers {
-	return &Offers{
-		local: local, trust: trust, seals: seals, peers: peers, checkpoints: checkpoints, wanted: wanted, contact: contact, rollback: rollback,
-		acks: acks, chunks: local.Chunks,
-	}
-}
+type Offers struct{ *shared }
 
 // NewSnapshotsFor returns the chunks that a peer will ask for once it has this device's latest checkpoint. They go
 // with it unasked, since this device may be absent by then, and peers that are locked could write no other.

@@ -2,30 +2,13 @@ package letters
 
 import (
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/local"
-	"keystead.example/keystead/internal/vault/mail"
-	"keystead.example/keystead/internal/vault/peers"
-	"keystead.example/keystead/internal/vault/servers"
-	"keystead.example/keystead/internal/vault/trust"
-	"keystead.example/keystead/internal/vault/txn"
 )
 
 // Strangers is the strangers that one device has met.
 type Strangers struct {
-	local    *local.Store
-	trust    *trust.Acts
-	peers    *peers.List
-	gate     *mail.Gate
-	unread   *servers.Unread
-	observer Observer
-	tx       *txn.Tx
+	*shared
 
 	state *StoredOutsiders
-}
-
-// Observer is the part of replica.Observer that this package calls.
-type Observer interface {
-	Unsaved(soon bool)
 }
 
 // StoredOutsiders is this package's share of the stored state.
@@ -35,12 +18,4 @@ type StoredOutsiders struct {
 	// Ousted were removed here, and have paired devices that are Unvouched. Kept are those of them that the owner has since named as his.
 	Ousted []format.DeviceID `cbor:"1371,keyasint,omitempty"`
 	Kept   []format.DeviceID `cbor:"1372,keyasint,omitempty"`
-}
-
-// NewStrangers returns a replica's Strangers.
-func NewStrangers(
-	state *StoredOutsiders, local *local.Store, trust *trust.Acts, peers *peers.List, gate *mail.Gate, unread *servers.Unread,
-	observer Observer,
-) *Strangers {
-	return &Strangers{state: state, local: local, trust: trust, peers: peers, gate: gate, unread: unread, observer: observer, tx: local.Tx}
 }

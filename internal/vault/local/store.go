@@ -31,7 +31,7 @@ type Store struct {
 	// Left says that the grants to the paper key have been taken out, after a move.
 	Left bool
 	*Standing
-	Limits
+	Settings
 
 	keys map[format.DeviceID]editKey // per author, the last answer of KeyOf
 }

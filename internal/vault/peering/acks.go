@@ -4,31 +4,14 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/carried"
 	"keystead.example/keystead/internal/vault/checkpoint"
-	"keystead.example/keystead/internal/vault/content"
 	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/peers"
-	"keystead.example/keystead/internal/vault/trust"
-	"keystead.example/keystead/internal/vault/txn"
-	"keystead.example/keystead/internal/vault/wanted"
 )
 
 // Acks reads the acknowledgements in peers' statements.
 type Acks struct {
-	local       *local.Store
-	trust       *trust.Acts
-	seals       *trust.Seals
-	peers       *peers.List
-	checkpoints *checkpoint.Set
-	lineage     *checkpoint.Lineage
-	carried     *carried.List
-	basis       *content.Basis
-	current     *content.Current
-	wanted      *wanted.Chunks
-	tx          *txn.Tx
-	chunks      *local.ChunkSet
+	*shared
 
 	state *StoredSeal
 	// counts says whose word is taken.
@@ -40,17 +23,6 @@ type StoredSeal struct {
 	// OwnSeal is the seal with which the store was upgraded. OldEdits counts the edits in it that a peer must acknowledge.
 	OwnSeal  *format.Ref `cbor:"60,keyasint,omitempty"`
 	OldEdits int         `cbor:"61,keyasint,omitempty"`
-}
-
-// NewAcks returns a replica's Acks.
-func NewAcks(
-	state *StoredSeal, local *local.Store, trust *trust.Acts, seals *trust.Seals, peers *peers.List, checkpoints *checkpoint.Set,
-	lineage *checkpoint.Lineage, carried *carried.List, basis *content.Basis, current *content.Current, wanted *wanted.Chunks,
-) *Acks {
-	return &Acks{
-		state: state, local: local, trust: trust, seals: seals, peers: peers, checkpoints: checkpoints, lineage: lineage, carried: carried,
-		basis: basis, current: current, wanted: wanted, tx: local.Tx, chunks: local.Chunks, counts: keepsItsStore,
-	}
 }
 
 // acknowledger returns the test of whether a paired peer has signed that it holds a stored

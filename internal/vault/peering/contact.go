@@ -5,26 +5,11 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/checkpoint"
-	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/peers"
-	"keystead.example/keystead/internal/vault/trust"
-	"keystead.example/keystead/internal/vault/wanted"
 )
 
 // Contact compares one device with its peers' latest statements.
-type Contact struct {
-	local       *local.Store
-	trust       *trust.Acts
-	peers       *peers.List
-	checkpoints *checkpoint.Set
-	wanted      *wanted.Chunks
-	chunks      *local.ChunkSet
-}
-
-// NewContact returns a replica's Contact.
-func NewContact(local *local.Store, trust *trust.Acts, peers *peers.List, checkpoints *checkpoint.Set, wanted *wanted.Chunks) *Contact {
-	return &Contact{local: local, trust: trust, peers: peers, checkpoints: checkpoints, wanted: wanted, chunks: local.Chunks}
-}
+type Contact struct{ *shared }
 
 // Informed reports whether this device is in touch, or has no peer, and lacks no act that it can still expect.
 func (ct *Contact) Informed() bool {

@@ -7,45 +7,15 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/findings"
-	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/mail"
 	"keystead.example/keystead/internal/vault/peers"
-	"keystead.example/keystead/internal/vault/trust"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
 // Listener takes statements in for one device.
 type Listener struct {
-	local       *local.Store
-	findings    *findings.List
-	trust       *trust.Acts
-	peers       *peers.List
-	checkpoints *checkpoint.Set
-	contact     *Contact
-	alarms      *Alarms
-	rollback    *Rollback
-	observer    ListenerObserver
-	stamp       func(counter uint64, signed int64) uint32
-	tx          *txn.Tx
-}
-
-// ListenerObserver is the part of replica.Observer that the Listener calls.
-type ListenerObserver interface {
-	Heard(p *peers.Peer, moved bool)
-	Echoed(*peers.Peer)
-	Diverged()
-	Unsaved(soon bool)
-}
-
-// NewListener returns a replica's Listener.
-func NewListener(
-	local *local.Store, findings *findings.List, trust *trust.Acts, peers *peers.List, checkpoints *checkpoint.Set, contact *Contact,
-	alarms *Alarms, rollback *Rollback, observer ListenerObserver, stamp func(counter uint64, signed int64) uint32,
-) *Listener {
-	return &Listener{
-		local: local, findings: findings, trust: trust, peers: peers, checkpoints: checkpoints, contact: contact, alarms: alarms,
-		rollback: rollback, observer: observer, stamp: stamp, tx: local.Tx,
-	}
+	*shared
+	stamp func(counter uint64, signed int64) uint32
 }
 
 // Observe takes in a statement. Its author's envelope would be no proof of it: whoever has a copy

@@ -5,35 +5,14 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/mail"
 	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/peers"
-	"keystead.example/keystead/internal/vault/trust"
-	"keystead.example/keystead/internal/vault/wanted"
 )
 
 // Joining compares a newcomer with its sponsor.
-type Joining struct {
-	local       *local.Store
-	trust       *trust.Acts
-	seals       *trust.Seals
-	peers       *peers.List
-	checkpoints *checkpoint.Set
-	wanted      *wanted.Chunks
-	chunks      *local.ChunkSet
-}
-
-// NewJoining returns a replica's Joining.
-func NewJoining(
-	local *local.Store, trust *trust.Acts, seals *trust.Seals, peers *peers.List, checkpoints *checkpoint.Set, wanted *wanted.Chunks,
-) *Joining {
-	return &Joining{
-		local: local, trust: trust, seals: seals, peers: peers, checkpoints: checkpoints, wanted: wanted, chunks: local.Chunks,
-	}
-}
+type Joining struct{ *shared }
 
 // HoldsHandOver reports whether every edit that a device's hand-overs count is stored, with the attachments that it can give.
 func (pr *Joining) HoldsHandOver(id format.DeviceID) bool {

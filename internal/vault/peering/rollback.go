@@ -1,37 +1,23 @@
 package peering
 
 import (
-	"io"
 	"math"
 	"slices"
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/content"
 	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/kv"
-	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/mail"
 	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/peers"
-	"keystead.example/keystead/internal/vault/servers"
 	"keystead.example/keystead/internal/vault/trust"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
 // Rollback is one device's counter, and the signs that it has met of another copy of itself.
 type Rollback struct {
-	local    *local.Store
-	findings *findings.List
-	trust    *trust.Acts
-	peers    *peers.List
-	boxes    *servers.Boxes
-	current  *content.Current
-	contact  *Contact
-	alarms   *Alarms
-	rand     io.Reader
-	observer RollbackObserver
-	tx       *txn.Tx
+	*shared
 
 	state   *StoredCounters
 	counter uint64 // no statement has had a higher one
@@ -40,12 +26,6 @@ type Rollback struct {
 	copyWatch
 	// oldMark is the store's before its upgrade from version 1, if that has just been made.
 	oldMark *kv.Mark
-}
-
-// RollbackObserver is the part of replica.Observer that the Rollback calls.
-type RollbackObserver interface {
-	RolledBack(again bool)
-	CopiesChanged()
 }
 
 // StoredCounters is this package's share of the stored state.
@@ -64,17 +44,6 @@ type StoredCounters struct {
 	// Refilled says that a peer has refilled the device since the last sign of a restore or a copy.
 	Refilled bool    `cbor:"373,keyasint,omitempty"`
 	Awaited  awaited `cbor:"374,keyasint,omitzero"`
-}
-
-// NewRollback returns a replica's Rollback.
-func NewRollback(
-	state *StoredCounters, local *local.Store, findings *findings.List, trust *trust.Acts, peers *peers.List, boxes *servers.Boxes,
-	current *content.Current, contact *Contact, alarms *Alarms, rand io.Reader, observer RollbackObserver,
-) *Rollback {
-	return &Rollback{
-		state: state, local: local, findings: findings, trust: trust, peers: peers, boxes: boxes, current: current, contact: contact,
-		alarms: alarms, rand: rand, observer: observer, tx: local.Tx,
-	}
 }
 
 // OldMark returns the mark of the store before its upgrade from format version 1, if that has just been made.

@@ -4,43 +4,19 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/content"
-	"keystead.example/keystead/internal/vault/local"
-	"keystead.example/keystead/internal/vault/peers"
-	"keystead.example/keystead/internal/vault/servers"
-	"keystead.example/keystead/internal/vault/trust"
 	"keystead.example/keystead/internal/vault/txn"
-	"keystead.example/keystead/internal/vault/wanted"
 )
 
 // Statements drafts one device's statements.
 type Statements struct {
-	local       *local.Store
-	trust       *trust.Acts
-	peers       *peers.List
-	checkpoints *checkpoint.Set
-	editions    *servers.Editions
-	wanted      *wanted.Chunks
-	joining     *Joining
-	rollback    *Rollback
-	beacon      time.Duration
+	*shared
+	beacon time.Duration
 
 	last  *format.SignedStatement
 	reach uint8
 	// persistent is nil outside a browser.
 	persistent func() bool
-}
-
-// NewStatements returns a replica's Statements.
-func NewStatements(
-	local *local.Store, trust *trust.Acts, peers *peers.List, checkpoints *checkpoint.Set, editions *servers.Editions, wanted *wanted.Chunks,
-	joining *Joining, rollback *Rollback, beacon time.Duration,
-) *Statements {
-	return &Statements{
-		local: local, trust: trust, peers: peers, checkpoints: checkpoints, editions: editions, wanted: wanted, joining: joining,
-		rollback: rollback, beacon: beacon,
-	}
 }
 
 // Draft returns what a statement would say now, apart from its stamp.

@@ -71,15 +71,15 @@ type Replica interface {
 
 // NewRejoiner returns a replica's Rejoiner.
 func NewRejoiner(
-	local *local.Store, trust *trust.Acts, checkpoints *checkpoint.Set, lineage *checkpoint.Lineage, attic *checkpoint.Attic,
-	timeline *timeline.Timeline, carried *carried.List, gate *mail.Gate, unread *servers.Unread, current *content.Current,
-	wanted *wanted.Chunks, readback *wanted.Readback, joining *peering.Joining, rollback *peering.Rollback, reader *content.Replayer,
-	horizon *erase.Horizon, eraser *erase.Eraser, places *servers.Places, keys *keys.Ring, rand io.Reader, seal crypt.SealFunc, replica Replica,
+	h *checkpoint.History, gate *mail.Gate, timeline *timeline.Timeline, servers *servers.Parts, content *content.Parts,
+	wanted *wanted.Parts, peering *peering.Parts, erase *erase.Parts, replica Replica,
 ) *Rejoiner {
 	return &Rejoiner{
-		local: local, trust: trust, checkpoints: checkpoints, lineage: lineage, attic: attic, timeline: timeline, carried: carried, gate: gate,
-		unread: unread, current: current, wanted: wanted, readback: readback, joining: joining, rollback: rollback, reader: reader, horizon: horizon,
-		eraser: eraser, places: places, keys: keys, rand: rand, seal: seal, replica: replica, tx: local.Tx, chunks: local.Chunks,
+		local: h.Local, tx: h.Local.Tx, chunks: h.Local.Chunks, rand: h.Local.Rand, seal: h.Local.Seal, trust: h.Trust,
+		carried: h.Carried, checkpoints: h.Checkpoints, attic: h.Attic, lineage: h.Lineage, keys: content.Keys, current: content.Current,
+		reader: content.Replayer, wanted: wanted.Chunks, readback: wanted.Readback, horizon: erase.Horizon, eraser: erase.Eraser,
+		gate: gate, timeline: timeline, replica: replica, places: servers.Places, unread: servers.Unread, joining: peering.Joining,
+		rollback: peering.Rollback,
 	}
 }
 

@@ -38,11 +38,10 @@ type StoredJudgement struct {
 
 // New returns a replica's Drafter.
 func New(
-	state *StoredJudgement, local *local.Store, trust *trust.Acts, seals *trust.Seals, peers *peers.List,
-	checkpoints *checkpoint.Set, lineage *checkpoint.Lineage, strangers *letters.Strangers, current *content.Current, contact *peering.Contact, offers *letters.Offers,
+	state *StoredJudgement, h *checkpoint.History, current *content.Current, contact *peering.Contact, letters *letters.Parts,
 ) *Drafter {
 	return &Drafter{
-		state: state, local: local, trust: trust, seals: seals, peers: peers, checkpoints: checkpoints, lineage: lineage, strangers: strangers,
-		current: current, contact: contact, offers: offers, tx: local.Tx,
+		local: h.Local, tx: h.Local.Tx, trust: h.Trust, seals: h.Seals, peers: h.Peers, checkpoints: h.Checkpoints, lineage: h.Lineage,
+		current: current, state: state, contact: contact, strangers: letters.Strangers, offers: letters.Offers,
 	}
 }

@@ -189,9 +189,9 @@ func New(cfg Config) *Replica {
 	store := local.New(cfg.Disk)
 	r := &Replica{cfg: cfg, local: store, tx: store.Tx, chunks: store.Chunks, self: keys.NewOwn(store.Tx, cfg.Rand)}
 	store.Standing = &r.state.Standing
-	store.Limits = local.Limits{
+	store.Settings = local.Settings{
 		Room: cfg.Room, AtticRoom: cfg.AtticRoom, EarlierErasing: cfg.EarlierErasing, CheckpointEvery: cfg.CheckpointEvery,
-		SpineSpan: cfg.SpineSpan, MaxListed: cfg.MaxListed,
+		SpineSpan: cfg.SpineSpan, MaxListed: cfg.MaxListed, AsideFrom: cfg.AsideFrom, Rand: cfg.Rand, Seal: cfg.Seal,
 	}
 	r.connectParts()
 	r.views = viewsOf(r)

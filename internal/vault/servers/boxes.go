@@ -15,16 +15,11 @@ import (
 type Boxes struct {
 	local    *local.Store
 	peers    *peers.List
-	observer BoxesObserver
+	observer Observer
 	tx       *txn.Tx
 
 	state   *StoredBoxes
 	resumed uint64 // see Resumed
-}
-
-// BoxesObserver is the part of replica.Observer that the Boxes calls.
-type BoxesObserver interface {
-	Unsaved(soon bool)
 }
 
 // StoredBoxes is this package's share of the stored state.
@@ -34,14 +29,6 @@ type StoredBoxes struct {
 	Undeposited uint64 `cbor:"241,keyasint,omitempty"`
 	// Outer is when the outer mailboxes were last visited.
 	Outer OuterVisits `cbor:"450,keyasint,omitzero"`
-}
-
-// NewBoxes returns a replica's Boxes.
-func NewBoxes(
-	state *StoredBoxes, local *local.Store, peers *peers.List,
-	observer BoxesObserver,
-) *Boxes {
-	return &Boxes{state: state, local: local, peers: peers, observer: observer, tx: local.Tx}
 }
 
 // Box is what a device remembers of one mailbox.

@@ -30,11 +30,6 @@ type Editions struct {
 	roster  *membership.Roster // that current was last checked against
 }
 
-// NewEditions returns an Editions that reads the store when it is first asked. age returns the time that the store has lived through, in milliseconds.
-func NewEditions(store *local.Store, acts *trust.Acts, others *peers.List, age func() int64) *Editions {
-	return &Editions{local: store, trust: acts, peers: others, age: age}
-}
-
 const (
 	// earlierFor is how long the servers of an edition are kept in use for a peer that is still on it.
 	earlierFor = 30 * local.Day

@@ -22,15 +22,10 @@ type Places struct {
 	peers    *peers.List
 	editions *Editions
 	age      func() int64
-	observer PlacesObserver
+	observer Observer
 
 	state  *StoredVisits
 	secret crypt.Secret
-}
-
-// PlacesObserver is the part of replica.Observer that the Places calls.
-type PlacesObserver interface {
-	Unsaved(soon bool)
 }
 
 // StoredVisits is this package's share of the stored state.
@@ -40,16 +35,6 @@ type StoredVisits struct {
 	Swept       int64 `cbor:"13,keyasint,omitempty"`
 	// Abandoned has the slots of this folder's earlier keys that it has yet to read.
 	Abandoned []*Abandoned `cbor:"840,keyasint,omitempty"`
-}
-
-// NewPlaces returns a replica's Places.
-func NewPlaces(
-	state *StoredVisits, local *local.Store, findings *findings.List, trust *trust.Acts, peers *peers.List, editions *Editions,
-	age func() int64, observer PlacesObserver,
-) *Places {
-	return &Places{
-		state: state, local: local, findings: findings, trust: trust, peers: peers, editions: editions, age: age, observer: observer,
-	}
 }
 
 // Swept returns when this device last tried every rank of server, or 0.

@@ -18,7 +18,7 @@ type Unread struct {
 	gate     *mail.Gate
 	places   *Places
 	boxes    *StoredBoxes
-	observer BoxesObserver
+	observer Observer
 	tx       *txn.Tx
 }
 
@@ -32,14 +32,4 @@ type StoredUnread struct {
 	FormerLeases map[format.DeviceID]uint64 `cbor:"231,keyasint,omitempty"`
 	// FormerStatements are the last that the folder had heard from its peers by then. Their signatures have been checked.
 	FormerStatements map[format.DeviceID][]byte `cbor:"232,keyasint,omitempty"`
-}
-
-// NewUnread returns a replica's Unread.
-func NewUnread(
-	state *StoredUnread, local *local.Store, trust *trust.Acts, peers *peers.List, gate *mail.Gate, places *Places,
-	boxes *StoredBoxes, observer BoxesObserver,
-) *Unread {
-	return &Unread{
-		state: state, local: local, trust: trust, peers: peers, gate: gate, places: places, boxes: boxes, observer: observer, tx: local.Tx,
-	}
 }

@@ -54,15 +54,14 @@ type Replica interface {
 
 // New returns a replica's Reporter.
 func New(
-	local *local.Store, trust *trust.Acts, peers *peers.List, checkpoints *checkpoint.Set, lineage *checkpoint.Lineage, access *content.Access,
-	carried *carried.List, unread *servers.Unread, strangers *letters.Strangers, basis *content.Basis, unfinished *content.Unfinished,
-	current *content.Current, wanted *wanted.Chunks, contact *peering.Contact, joining *peering.Joining, acks *peering.Acks, rollback *peering.Rollback,
-	findings *findings.List, replica Replica,
+	h *checkpoint.History, unread *servers.Unread, content *content.Parts, wanted *wanted.Chunks, peering *peering.Parts,
+	strangers *letters.Strangers, replica Replica,
 ) *Reporter {
 	return &Reporter{
-		local: local, trust: trust, peers: peers, checkpoints: checkpoints, lineage: lineage, access: access, carried: carried, unread: unread,
-		strangers: strangers, basis: basis, unfinished: unfinished, current: current, wanted: wanted, contact: contact, joining: joining,
-		acks: acks, rollback: rollback, findings: findings, replica: replica,
+		local: h.Local, findings: h.Findings, trust: h.Trust, peers: h.Peers, carried: h.Carried, checkpoints: h.Checkpoints,
+		lineage: h.Lineage, access: content.Access, basis: content.Basis, unfinished: content.Unfinished, current: content.Current,
+		wanted: wanted, replica: replica, unread: unread, contact: peering.Contact, joining: peering.Joining, rollback: peering.Rollback,
+		acks: peering.Acks, strangers: strangers,
 	}
 }
 

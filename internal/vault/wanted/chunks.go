@@ -6,42 +6,19 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/carried"
 	"keystead.example/keystead/internal/vault/checkpoint"
-	"keystead.example/keystead/internal/vault/content"
 	"keystead.example/keystead/internal/vault/kv"
-	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/peers"
-	"keystead.example/keystead/internal/vault/servers"
 	"keystead.example/keystead/internal/vault/trust"
 )
 
 // Chunks is what one device wants of chunks, and the room that it has for them.
 type Chunks struct {
-	local       *local.Store
-	seals       *trust.Seals
-	checkpoints *checkpoint.Set
-	attic       *checkpoint.Attic
-	editions    *servers.Editions
-	access      *content.Access
-	carried     *carried.List
-	basis       *content.Basis
-	chunks      *local.ChunkSet
+	*shared
 
 	room            *int64        // what this transaction has left for attachments; nil until measured
 	revived         []format.Hash // the answer of RevivedAttachments
 	awaitedEditions []format.Hash // the missing chunks that are server lists
-}
-
-// NewChunks returns a replica's Chunks.
-func NewChunks(
-	local *local.Store, seals *trust.Seals, checkpoints *checkpoint.Set, attic *checkpoint.Attic, editions *servers.Editions, access *content.Access,
-	carried *carried.List, basis *content.Basis,
-) *Chunks {
-	return &Chunks{
-		local: local, seals: seals, checkpoints: checkpoints, attic: attic, editions: editions, access: access, carried: carried, basis: basis,
-		chunks: local.Chunks,
-	}
 }
 
 // AwaitedEditions lists the missing chunks that are server lists.

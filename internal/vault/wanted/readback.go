@@ -5,37 +5,15 @@ import (
 	"fmt"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/checkpoint"
-	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/servers"
-	"keystead.example/keystead/internal/vault/trust"
-	"keystead.example/keystead/internal/vault/txn"
 )
 
 // Readback reads one device's chunks.
 type Readback struct {
-	local       *local.Store
-	trust       *trust.Acts
-	checkpoints *checkpoint.Set
-	editions    *servers.Editions
-	wanted      *Chunks
-	advanced    func()
-	chunks      *local.ChunkSet
-	tx          *txn.Tx
+	*shared
+	advanced func()
 
 	state *StoredPatrol
-}
-
-// NewReadback returns a replica's Readback. advanced says that what the device holds has changed.
-func NewReadback(
-	state *StoredPatrol, local *local.Store, trust *trust.Acts, checkpoints *checkpoint.Set, editions *servers.Editions, wanted *Chunks,
-	advanced func(),
-) *Readback {
-	return &Readback{
-		local: local, trust: trust, checkpoints: checkpoints, editions: editions, wanted: wanted, advanced: advanced, chunks: local.Chunks,
-		tx: local.Tx, state: state,
-	}
 }
 
 // Chunk returns a stored chunk.

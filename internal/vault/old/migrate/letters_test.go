@@ -4,14 +4,11 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/carried"
-	"keystead.example/keystead/internal/vault/checkpoint"
-	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/content"
 	"keystead.example/keystead/internal/vault/old/migrate"
-	"keystead.example/keystead/internal/vault/peers"
+	"keystead.example/keystead/internal/vault/peering"
 	"keystead.example/keystead/internal/vault/replica/replicatest"
 	"keystead.example/keystead/internal/vault/servers"
-	"keystead.example/keystead/internal/vault/trust"
 	"keystead.example/keystead/internal/vault/wanted"
 )
 
@@ -38,12 +35,9 @@ func TestLooseEditsAreSealedOnceOrRefusedAloud(t *testing.T) {
 		{name: "nothing, to such a newcomer", joining: true},
 	} {
 		s, replica := replicatest.NewOldStore(t), new(signer)
-		reader := trust.NewSeals(s.Store, s.Acts)
-		others := peers.NewList(s.Store, s.Acts, reader)
-		checkpoints := checkpoint.NewSet(s.Store, s.Findings, s.Acts, reader, others, history.Span)
-		lists := servers.NewEditions(s.Store, s.Acts, others, nil)
-		chunks := wanted.NewChunks(s.Store, reader, checkpoints, checkpoint.NewAttic(s.Store, s.Acts, others, checkpoints, nil, nil), lists, nil, carried.New(s.Store, s.Acts), nil)
-		mg := migrate.New(s.Store, s.Acts, reader, others, nil, nil, nil, chunks, nil, nil, nil, nil, replica)
+		lists := servers.New(nil, nil, nil, s.Store, s.Findings, s.Acts, s.History.Peers, nil, nil, nil).Editions
+		chunks := wanted.New(nil, s.History, new(content.Parts), lists, nil).Chunks
+		mg := migrate.New(s.History, nil, nil, chunks, new(peering.Parts), nil, replica)
 		if c.edit {
 			mg.Unsealed().Revisions = []*format.Revision{s.OldEdit(s.Keys)}
 		}

@@ -54,12 +54,13 @@ type Replica interface {
 
 // New returns a replica's Migrator.
 func New(
-	local *local.Store, trust *trust.Acts, seals *trust.Seals, peers *peers.List, lineage *checkpoint.Lineage, gate *mail.Gate, current *content.Current,
-	wanted *wanted.Chunks, alarms *peering.Alarms, rollback *peering.Rollback, acks *peering.Acks, kept *peers.StoredPeers, replica Replica,
+	h *checkpoint.History, gate *mail.Gate, current *content.Current, wanted *wanted.Chunks, peering *peering.Parts,
+	kept *peers.StoredPeers, replica Replica,
 ) *Migrator {
 	return &Migrator{
-		local: local, trust: trust, seals: seals, peers: peers, lineage: lineage, gate: gate, current: current, wanted: wanted, alarms: alarms,
-		rollback: rollback, acks: acks, kept: kept, replica: replica, tx: local.Tx, chunks: local.Chunks,
+		local: h.Local, tx: h.Local.Tx, chunks: h.Local.Chunks, trust: h.Trust, seals: h.Seals, peers: h.Peers, lineage: h.Lineage,
+		current: current, wanted: wanted, gate: gate, replica: replica, kept: kept, alarms: peering.Alarms, rollback: peering.Rollback,
+		acks: peering.Acks,
 	}
 }
 

@@ -64,14 +64,13 @@ type StoredHoles struct {
 
 // New returns a replica's Repairer.
 func New(
-	state *StoredHoles, local *local.Store, findings *findings.List, trust *trust.Acts, peers *peers.List,
-	checkpoints *checkpoint.Set, lineage *checkpoint.Lineage, timeline *timeline.Timeline, access *content.Access, basis *content.Basis, current *content.Current,
-	wanted *wanted.Chunks, contact *peering.Contact, reader *content.Replayer, horizon *erase.Horizon, eraser *erase.Eraser, past *erase.Past, rejoiner *recovery.Rejoiner, rand io.Reader,
-	replica Replica,
+	state *StoredHoles, h *checkpoint.History, timeline *timeline.Timeline, content *content.Parts, wanted *wanted.Chunks,
+	contact *peering.Contact, erase *erase.Parts, rejoiner *recovery.Rejoiner, replica Replica,
 ) *Repairer {
 	return &Repairer{
-		state: state, local: local, findings: findings, trust: trust, peers: peers, checkpoints: checkpoints, lineage: lineage,
-		timeline: timeline, access: access, basis: basis, current: current, wanted: wanted, contact: contact, reader: reader, horizon: horizon,
-		eraser: eraser, past: past, rejoiner: rejoiner, rand: rand, replica: replica, tx: local.Tx, chunks: local.Chunks,
+		local: h.Local, tx: h.Local.Tx, chunks: h.Local.Chunks, rand: h.Local.Rand, findings: h.Findings, trust: h.Trust, peers: h.Peers,
+		checkpoints: h.Checkpoints, lineage: h.Lineage, access: content.Access, basis: content.Basis, current: content.Current,
+		reader: content.Replayer, wanted: wanted, horizon: erase.Horizon, eraser: erase.Eraser, past: erase.Past, timeline: timeline,
+		rejoiner: rejoiner, replica: replica, state: state, contact: contact,
 	}
 }

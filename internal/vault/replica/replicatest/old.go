@@ -8,6 +8,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/kv"
@@ -20,6 +21,7 @@ import (
 // OldStore is the lowest parts of a device whose vault format version 1 made.
 type OldStore struct {
 	*local.Store
+	History  *checkpoint.History
 	Findings *findings.List
 	Acts     *trust.Acts
 	Keys     *crypt.Device
@@ -30,8 +32,8 @@ type OldStore struct {
 // NewOldStore returns the founder's, with nothing but the genesis.
 func NewOldStore(tb testing.TB) *OldStore {
 	s := &OldStore{Store: local.New(new(memdisk.Tables)), Keys: crypt.NewDevice(rand.Reader, "laptop"), tb: tb}
-	s.Findings, s.ID = findings.NewList(s.Store), s.Keys.Identity.ID()
-	s.Acts = trust.NewActs(s.Store, s.Findings)
+	s.History = checkpoint.NewHistory(s.Store, history.Span, nil)
+	s.Findings, s.Acts, s.ID = s.History.Findings, s.History.Trust, s.Keys.Identity.ID()
 	op := &format.Op{Device: s.Keys.Identity, Paper: crypt.PaperDevice(crypt.Secret{1}).Identity}
 	genesis := s.signOld(s.Keys, format.Header{Kind: format.Genesis, Seq: 1, Op: op})
 	s.Vault = genesis.Hash
