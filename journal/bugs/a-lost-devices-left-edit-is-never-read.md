@@ -2,7 +2,7 @@
 
 State: open
 
-The usual case is fixed. What stays is at the end.
+All but one rare case is fixed. What stays is at the end.
 
 **How it showed.** A phone leaves an edit in the mailboxes, and is lost together with the laptop. The owner recovers from the laptop's backup, which removes both. The laptop's left edits arrived held. The phone's never did, and nothing said so.
 The same happened when a paired device removed a lost one before it had synced. A model tester saw the first on the real programs.
@@ -26,12 +26,28 @@ And a remover that could not yet sign its copies left the originals in its own s
 
 **The price.** A thief's waiting edits are now held, so reads of those records exit 7 until they are discarded. The copies are local-only until a peer has them. [Two transcripts](../changed-tests.md) changed for that.
 
-**What stays.**
+## An edit under a key that only the slot has
 
-- An edit under a content key that the lost device had just made, as after it removed another. The key's only grant is in the same slot, and is not taken. To open that grant in memory would mend it, and was not tried.
-- By reasoning: a deposit that is sealed to neither the remover nor its backup's writer, one that is left after the reading, what lies past the bounds, and edits that the lost device only passed on for a third.
+The first fix lost an edit under a content key that the lost device had just made, as after it removed another. The key's only grant lay in the same slot, and was not taken. It also lost an edit that the lost device had only passed on for another lost one.
 
-**What to do.** If a device is lost and not stolen, sync before you remove it. In a recovery, name it with `--keep`, sync, and then remove it.
+**Fix** (`takeLost`, and `vault/recovery/rejoin_lostkeys.go`). The reader remembers the slot's grants, and stores them beside an edit that needs them, since it may be locked. The hand-over opens them in a ring of its own, for those edits alone, signs the held copies under the vault's key, and drops the grants.
+So the key is never written under, granted on or kept. A grant that does not open is rubbish, and its edit goes with no doubt, unless that has another reason to wait: in the first version, a thief's false grant could so cost another lost device's edit. The edits of any removed device in the slot are now taken, and not only its writer's.
 
-**Tests.** `lab/sim/known/a-lost-devices-edit-is-under-its-own-key.txt` is expected to fail. These scenarios fail without the fix: `a-remover-reads-the-*`, `a-recovery-reads-another-*`, `a-rescue-reads-every-*`, `a-lost-devices-slot-*` and `a-thiefs-slot-is-read-once`. `two-lost-devices-are-removed-in-turn` failed in 16 of 20 seeds without the earlier places.
+After a recovery, the grant is to no device that is left. The edit then waits, reads warn, and `recover --keep-others` opens it with the paper key. A thief can raise that doubt once too, as he already could in the slot of a backup's writer. So a grant to the paper key counts only while the folder still has earlier keys.
+
+| Option | Verdict |
+|---|---|
+| Open the grant as the slot is read | No: a locked device reads the slot, and only once |
+| Store every grant as it comes | No: the hand-over can run before the edit has come, and entries that linger stop `devices retire` |
+| Hold copies of paired devices' edits too | Not built. It would end the first remainder below. But at each ordinary removal, edits that are on their way from a sound device would be shown as a thief's, and could be discarded |
+
+## What stays
+
+- An edit whose author reached no mailbox, and that only another device left for it, if both are lost and the owner removes the second one first, syncs, and only then removes the author. To name both in one command avoids that.
+- By reasoning: an edit under a third device's new key, whose grant the slot leaves to that device's own deposit, if that is read later.
+- By design: what lies past the bounds, and what is left after the reading, since a thief could go on for ever. A deposit that is sealed to neither the remover nor its backup's writer cannot be opened.
+
+**Tests.** `lab/sim/known/a-passed-on-edit-is-read-too-early.txt` is expected to fail. These scenarios fail without the fix: `a-remover-reads-the-*`, `a-recovery-reads-another-*`, `a-rescue-reads-every-*`, `a-lost-devices-slot-*` and `a-thiefs-slot-is-read-once`. `two-lost-devices-are-removed-in-turn` failed in 16 of 20 seeds without the earlier places.
 `TestWhatIsTakenFromARemovedDevicesSlotIsBounded` fails without the bounds.
+The scenarios `a-lost-devices-edit-is-under-its-own-key`, `a-lost-devices-key-*` and `a-lost-device-passes-on-an-edit` failed without the second fix.
+`TestALostDevicesKeyOpensItsEditAndIsNotKept`, `TestAThiefsUselessGrantLeavesNoDoubt` and `TestAThiefsGrantDoesNotCostAnotherLostDevicesEdit` hold the thief's side.

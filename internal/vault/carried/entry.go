@@ -70,7 +70,7 @@ type Entry struct {
 	Lacks []format.Ref `cbor:"36,keyasint,omitempty"`
 	// Tried is set on an orphan that the paper key could not open: one more than the acts that then named its key.
 	Tried int `cbor:"37,keyasint,omitempty"`
-	// Lost marks an orphan from the slot of a device that this one has removed. Peers get only its copy.
+	// Lost marks an orphan from the slot of a device that this one has removed, or a grant of its key. Peers get only the orphan's copy.
 	Lost bool `cbor:"38,keyasint,omitempty"`
 }
 

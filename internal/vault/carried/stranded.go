@@ -38,17 +38,43 @@ func (cl *List) Hold(r *format.Revision, lost bool) {
 	}
 }
 
+// KeepLostGrants stores Keys revisions from another device's slot, beside the edits that need them. The hand-over drops them.
+func (cl *List) KeepLostGrants(grants []*format.Revision) {
+	for _, r := range grants {
+		if o := StrandedEntry(r); !cl.has(o.Ref) {
+			o.Stranded, o.Held, o.Lost = false, true, true
+			cl.addLast(o)
+		}
+	}
+}
+
+// LostGrants returns those.
+func (cl *List) LostGrants() (grants []*format.Revision) {
+	for _, o := range cl.carriedEdits {
+		if !o.IsLostGrant() {
+			continue
+		}
+		if rev := cl.Revision(&o); rev != nil && rev.Kind == format.Keys {
+			grants = append(grants, rev)
+		}
+	}
+	return grants
+}
+
+// IsLostGrant reports whether an entry is one of those.
+func (o *Entry) IsLostGrant() bool { return o.Lost && o.Source == FromAct }
+
 // Orphans returns the entries that Hold has stored, that have no copy yet, and that some key may still open.
 func (cl *List) Orphans() []Entry {
-	return slices.DeleteFunc(slices.Clone(cl.carriedEdits), func(o Entry) bool { return !o.Orphan || o.Tried > cl.grantsFor(&o) })
+	return slices.DeleteFunc(slices.Clone(cl.carriedEdits), func(o Entry) bool { return !o.Orphan || o.Tried > cl.GrantsFor(&o) })
 }
 
 // NoteUnopenable marks an orphan that not even the paper key opens. It may be a thief's rubbish, so its doubt ends.
 // Or its grant may only be late, so it stays, and counts again when one comes. The caller stores it.
-func (cl *List) NoteUnopenable(o *Entry) { o.Tried = cl.grantsFor(o) + 1 }
+func (cl *List) NoteUnopenable(o *Entry) { o.Tried = cl.GrantsFor(o) + 1 }
 
-// grantsFor counts the acts that name the key of an entry's body.
-func (cl *List) grantsFor(o *Entry) (count int) {
+// GrantsFor counts the acts that name the key of an entry's body.
+func (cl *List) GrantsFor(o *Entry) (count int) {
 	seals := func(id format.KeyID) bool { return bytes.HasPrefix(o.Body, id[:]) }
 	for _, a := range cl.trust.Roster().Of(format.Keys) {
 		if slices.ContainsFunc(a.Op.Grants, func(g format.Grant) bool { return slices.ContainsFunc(g.IDs, seals) }) {

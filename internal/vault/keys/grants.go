@@ -16,15 +16,23 @@ func (all *Grants) To(roster *membership.Roster, to format.DeviceID) map[format.
 	if keys, known := all.given[to]; known {
 		return keys
 	}
-	keys := map[format.KeyID]bool{}
-	for _, a := range roster.Of(format.Keys) {
-		addGranted(keys, a, to)
-	}
-	followChain(roster.Of(format.Keys), keys, earlierIDs)
+	keys := GrantedBy(roster.Of(format.Keys), to)
 	if all.given == nil {
 		all.given = map[format.DeviceID]map[format.KeyID]bool{}
 	}
 	all.given[to] = keys
+	return keys
+}
+
+// GrantedBy returns the keys that some Keys revisions say they give to any of some devices.
+func GrantedBy(acts []*format.Revision, to ...format.DeviceID) map[format.KeyID]bool {
+	keys := map[format.KeyID]bool{}
+	for _, a := range acts {
+		for _, id := range to {
+			addGranted(keys, a, id)
+		}
+	}
+	followChain(acts, keys, earlierIDs)
 	return keys
 }
 

@@ -37,18 +37,18 @@ func (r *Ring) grantContext(to format.DeviceID) format.Hash {
 
 // OpenGrants adds the keys granted to a member, and all that those lead to.
 func (r *Ring) OpenGrants(roster *membership.Roster, id format.DeviceID, author *crypt.Author) {
-	r.OpenGrantsOf(roster.Of(format.Keys), id, author)
+	r.OpenGrantsOf(roster.Of(format.Keys), id, author.Open)
 }
 
 // OpenGrantsOf is OpenGrants for some Keys revisions.
-func (r *Ring) OpenGrantsOf(acts []*format.Revision, id format.DeviceID, author *crypt.Author) {
+func (r *Ring) OpenGrantsOf(acts []*format.Revision, id format.DeviceID, open func(context format.Hash, sealed []byte) ([]byte, error)) {
 	unknown := func(id format.KeyID) bool { return !r.Has(id) }
 	for _, a := range acts {
 		for _, g := range a.Op.Grants {
 			if g.To != id || !slices.ContainsFunc(g.IDs, unknown) {
 				continue
 			}
-			keys, _ := author.Open(r.grantContext(id), g.Sealed)
+			keys, _ := open(r.grantContext(id), g.Sealed)
 			r.addKeys(keys, g.IDs)
 		}
 	}

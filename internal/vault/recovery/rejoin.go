@@ -127,6 +127,7 @@ func (rj *Rejoiner) HandOver(w Secrets, was ...format.DeviceID) {
 		return // One of them has unpaired this device.
 	}
 	h.takeKeys()
+	h.lostKeys = h.openLostKeys(w)
 	h.strandedApplies, h.was = rj.carried.Applier(), was
 	err := rj.replica.ShareKeys(false)
 	if err == nil {
@@ -139,6 +140,7 @@ func (rj *Rejoiner) HandOver(w Secrets, was ...format.DeviceID) {
 type HandOver struct {
 	*Rejoiner
 	keys           crypt.Keyring // this device's and the previous stores'
+	lostKeys       lostKeys
 	PreviousStores map[format.DeviceID]*carried.Store
 	Brought        map[format.DeviceID]*format.Brought
 	// lackedOld are the edits that only a seal can bring as they are, and that the vault lacked before any was attached.
@@ -305,8 +307,8 @@ func (h *HandOver) copyAll() error {
 			}
 			continue
 		}
-		data, err := h.openCarriedEdit(o, h.keys)
-		if waiting[o] = errors.Is(err, crypt.ErrNoKey); waiting[o] && o.Orphan && h.was != nil {
+		data, err := h.openCarriedEdit(o, h.keysFor(o))
+		if waiting[o] = errors.Is(err, crypt.ErrNoKey) && !h.isRubbish(o); waiting[o] && o.Orphan && h.was != nil {
 			h.carried.NoteUnopenable(o)
 		}
 		if err == nil {
@@ -329,6 +331,7 @@ func (h *HandOver) copyAll() error {
 	if !h.isAlone() {
 		h.carried.RememberStrandedTips()
 	}
+	h.keepLostGrants(waiting)
 	h.dropCarriedEdits(waiting)
 	if !announce && len(h.Brought) == 0 {
 		return nil

@@ -43,7 +43,7 @@ func Glean(d SalvageDisk, doubtful []kv.Write, unwrap func(crypt.Wrapped) (*cryp
 			grants = append(grants, a.Revision)
 		}
 	}
-	g.ring.OpenGrantsOf(grants, self.Device, author)
+	g.ring.OpenGrantsOf(grants, self.Device, author.Open)
 	return records.Load(g.bases(), g.batches())
 }
 

@@ -5,6 +5,7 @@ import (
 	"compress/gzip"
 
 	"keystead.example/keystead/internal/labhook"
+	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/vault/agreement"
 	"keystead.example/keystead/internal/vault/kv"
@@ -33,3 +34,7 @@ func (r *Replica) ForgetLedger() { r.tx.Put(kv.Meta, agreement.LedgerKey, nil) }
 
 // MarkRestored stands for a device that has noticed a rollback.
 func (r *Replica) MarkRestored() { r.rollback.RolledBack(r.rollback.Counter() + 1) }
+
+func (r *Replica) HasContentKey(id format.KeyID) bool { return r.keys.Has(id) }
+
+func (r *Replica) CarriedEntries() int { return len(r.carried.Entries()) }

@@ -38,6 +38,8 @@ type Abandoned struct {
 	// Lost says that the writer is another device, which this one has removed. Taken counts the bytes that were stored from it.
 	Lost  bool `cbor:"11,keyasint,omitempty"`
 	Taken int  `cbor:"12,keyasint,omitempty"`
+	// Grants are the Keys revisions in a lost device's slots that the history lacks. After a restart they are read again, ahead of the edits.
+	Grants []*format.Revision `cbor:"-"`
 }
 
 // These bound what a thief and a mailbox can make a device take from a lost one's slots. The bytes are twice the usual quota.
@@ -60,6 +62,19 @@ func (a *Abandoned) HasSetAside(ref format.Ref) bool {
 func (pl *Places) SetAside(a *Abandoned, ref format.Ref) {
 	a.Aside = append(a.Aside, ref.Hash.Short())
 	pl.local.Tx.Mark(txn.State)
+}
+
+// HasGrant reports whether a revision is among Grants.
+func (a *Abandoned) HasGrant(rev *format.Revision) bool {
+	return slices.ContainsFunc(a.Grants, func(g *format.Revision) bool { return g.Hash == rev.Hash })
+}
+
+// NoteGrant adds one, which counts towards the bounds once.
+func (pl *Places) NoteGrant(a *Abandoned, rev *format.Revision) {
+	if a.Grants = append(a.Grants, rev); !a.HasSetAside(rev.Ref()) {
+		pl.SetAside(a, rev.Ref())
+		pl.NoteTaken(a, rev.Raw.Size())
+	}
 }
 
 // NoteTaken counts bytes that are new to this device.
