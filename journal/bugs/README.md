@@ -504,6 +504,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [A device that was dismissed by mistake said nothing until its next call](a-first-dismissal-waits-for-the-next-call.md)
 - [A folder that has lost its keystore cannot follow a move](a-folder-cannot-follow-without-its-keystore.md)
 - [A folder put back to before it followed a move raised no alarm](a-folder-put-back-to-before-a-move.md)
+- [A folder that two earlier releases had written was called damaged](a-folder-that-two-releases-wrote-was-damaged.md)
 - [A follower brings back what was settled before the move](a-follower-brings-back-what-was-settled-before-the-move.md)
 - [A follower did not know a value that a move had given a path](a-follower-does-not-know-a-value-that-a-move-gave-a-path.md)
 - [A follower dropped a password that it had accepted](a-follower-drops-its-accepted-password.md)

@@ -44,8 +44,7 @@ func (of *Offers) TakeWants(p *peers.Peer, m *mail.Mail) (changed bool) {
 	rotted := slices.ContainsFunc(of.checkpoints.All(), func(k *checkpoint.Checkpoint) bool {
 		return len(wants) > 0 && of.checkpoints.StartsFrom(p, k) && slices.ContainsFunc(k.EssentialChunks(), func(h format.Hash) bool { return slices.Contains(wants, h) })
 	})
-	of.local.Tx.MarkIf(rotted != p.Rotted, txn.State)
-	p.Rotted = rotted
+	of.local.Tx.MarkIf(p.NoteRotted(rotted), txn.State)
 	// A copy of the peer may have made another statement under the same counter.
 	if bytes.Equal(m.Stated.Raw, p.Stated.Raw) && p.Lacks.Whole && !slices.ContainsFunc(wants, of.wanted.HoldsChunk) && (!p.Lacks.NoRoom || of.chunks.HeldOf(p.Lacks) == nil) {
 		p.Supplied = m.Stated.Counter
@@ -86,7 +85,7 @@ func (of *Offers) MayWantUnsaid(p *peers.Peer) (chunks []format.Hash) {
 		}
 	}
 	for _, k := range of.checkpoints.All() {
-		if p.Rotted && of.checkpoints.StartsFrom(p, k) {
+		if bool(p.Rotted) && of.checkpoints.StartsFrom(p, k) {
 			chunks = append(chunks, k.EssentialChunks()...)
 		}
 	}

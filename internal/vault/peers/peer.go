@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"bytes"
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
@@ -151,7 +152,7 @@ type Kept struct {
 	// Asks says that it has erased nothing that this device has not used, and will not.
 	Asks bool `cbor:"16,keyasint,omitempty"`
 	// Rotted says that its last letter asked for part of a checkpoint that it uses, which no statement shows.
-	Rotted bool `cbor:"61,keyasint,omitempty"`
+	Rotted flag `cbor:"61,keyasint,omitempty"`
 	Versions
 	// Spared is the position up to which authors have said that it holds their edits. That is only a
 	// reason not to send them again.
@@ -170,4 +171,18 @@ type Kept struct {
 	Outsiders format.Outsiders `cbor:"370,keyasint,omitzero"`
 	// Short stands in for Statement on disk.
 	Short []byte `cbor:"32,keyasint,omitempty"`
+}
+
+// NoteRotted sets Rotted, and reports whether that has changed it.
+func (p *Peer) NoteRotted(rotted bool) (changed bool) {
+	changed, p.Rotted = p.Rotted != flag(rotted), flag(rotted)
+	return changed
+}
+
+// flag is a bool under a key that releases 0.4.0 to 0.6.0 gave to a number, OldActs. That is read as false.
+type flag bool
+
+func (f *flag) UnmarshalCBOR(data []byte) error {
+	*f = flag(bytes.Equal(data, format.Encode(true)))
+	return nil
 }

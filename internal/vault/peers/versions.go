@@ -39,9 +39,10 @@ func (pl *List) AwaitsSeal(n *history.Node) bool {
 
 // Versions is the part of a peer's state that concerns other versions than this one.
 type Versions struct {
-	// OldEdits is how many of the store's it had acknowledged. It has the acts of version 1 up to the position OldActs.
-	OldEdits int    `cbor:"60,keyasint,omitempty"`
-	OldActs  uint64 `cbor:"61,keyasint,omitempty"`
+	// OldEdits is how many of the store's it had acknowledged.
+	OldEdits int `cbor:"60,keyasint,omitempty"`
+	// OldActs is the position up to which it has the acts of version 1. After a start it is taken to lack them, until its roster is ours.
+	OldActs uint64 `cbor:"-"`
 	// Wrote is the latest version that it has written, if this release could not read that.
 	// WroteBody is the same for the plaintext of its edits.
 	Wrote     uint8 `cbor:"62,keyasint,omitempty"`
