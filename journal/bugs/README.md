@@ -42,6 +42,7 @@ The letter gives the kind: **L** lost data or a false "synced", **S** security, 
 - [Two tests each failed once on an overloaded machine](two-tests-failed-once-under-load.md)
 - [With fourteen mailboxes and faulty datagrams, a device can pass the idle budget](untraced-chatter-on-fourteen-mailboxes.md)
 - [Scripts in which devices do not settle in time](untraced-scripts-that-do-not-settle.md)
+- [Two rare ends of a recovery fail the simulator's checks](two-rare-ends-of-a-recovery.md)
 
 ## Limits
 
