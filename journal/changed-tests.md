@@ -1329,7 +1329,7 @@ A second reader, a model that read the change, found it as strict: the model sti
 
 ## A reader that no longer has to wait
 
-`keeper-is-removed-by-its-reader-who-waits` expected a reader to be behind after it had removed the keeper. It [now gets the edit](bugs/an-edit-waits-if-its-reader-removes-the-keeper.md), so the mailboxes withhold the keeper's pages from it. The expectations are the same.
+`supplier-is-removed-by-its-reader-who-waits` expected a reader to be behind after it had removed the keeper. It [now gets the edit](bugs/an-edit-waits-if-its-reader-removes-the-keeper.md), so the mailboxes withhold the keeper's pages from it. The expectations are the same.
 A second reader, a model, found it as strict: the one added line only keeps the old situation alive.
 
 ## A recovered device holds what its backup's writer had left

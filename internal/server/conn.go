@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/server/booth"
 	"keystead.example/keystead/internal/server/gateway"
+	"keystead.example/keystead/internal/server/udpserver"
 )
 
 // link moves a connection's bytes. It passes what it reads to conn.receive,
@@ -88,19 +88,19 @@ func (c *conn) Send(m wire.Message) {
 	c.link.flush()
 }
 
-func (c *conn) member() booth.Member { return booth.Member{Channel: c.channel.name, ID: c.id} }
+func (c *conn) member() udpserver.Member { return udpserver.Member{Channel: c.channel.name, ID: c.id} }
 
 func (c *conn) Notify(m wire.Message) { c.spend(c.server.notify(c.member(), c.channel.list(), m)) }
 
 // notify sends m to a channel's connections and leases, all but from, and returns what that cost.
-func (s *Server) notify(from booth.Member, conns []*conn, m wire.Message) (cost int) {
+func (s *Server) notify(from udpserver.Member, conns []*conn, m wire.Message) (cost int) {
 	for _, to := range conns {
 		if to.id != from.ID && to.joined.Load() && !to.closing.Load() {
 			cost += to.enqueue(to.outbound(m))
 			to.link.flush()
 		}
 	}
-	return cost + s.datagrams.Load().tell(from, 0, m)*booth.HeaderSize
+	return cost + s.datagrams.Load().tell(from, 0, m)*udpserver.HeaderSize
 }
 
 func (c *conn) outbound(m wire.Message) wire.Message {

@@ -14,17 +14,17 @@ import (
 	"keystead.example/keystead/internal/host/udpport"
 	"keystead.example/keystead/internal/proto/datagram"
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/server/booth"
+	"keystead.example/keystead/internal/server/udpserver"
 )
 
-// datagrams is the server's second way in. It gives a booth its port, clock and keys,
-// and takes that booth's requests to the Handler and the channels that connections use.
+// datagrams is the server's second way in. It gives a UDP server its port, clock and keys,
+// and takes that UDP server's requests to the Handler and the channels that connections use.
 type datagrams struct {
 	server *Server
 	port   udpport.Port
 	files  ticketFiles
 	closed chan struct{}
-	sooner chan struct{} // the booth has work before the time that keep waits for
+	sooner chan struct{} // the UDP server has work before the time that keep waits for
 	leased atomic.Bool   // there has been a lease
 
 	behindUntil atomic.Int64 // a time.Duration
@@ -35,15 +35,15 @@ type datagrams struct {
 	reflector *reflector.Reflector // also on a mailbox, which may be listed as a relay too
 	reader    PromptReader         // nil if the Handler is none
 	triage    triage
-	turn      [wire.MaxBatch]booth.Request
+	turn      [wire.MaxBatch]udpserver.Request
 	shown     []*wire.CheckedIn // the unsigned answers to the first of those
 
-	mu    sync.Mutex
-	booth *booth.Booth
-	shut  bool
-	due   time.Time
-	work  work
-	taps  map[booth.Member]*tap
+	mu        sync.Mutex
+	udpServer *udpserver.Server
+	shut      bool
+	due       time.Time
+	work      work
+	taps      map[udpserver.Member]*tap
 
 	answering bool
 	run       []byte // datagrams that are about to leave
@@ -55,10 +55,10 @@ type datagrams struct {
 func (s *Server) ServeDatagrams(port udpport.Port, dir string) {
 	d := &datagrams{
 		server: s, port: port, files: ticketFiles{dir: dir, log: s.log}, closed: make(chan struct{}), sooner: make(chan struct{}, 1),
-		work: work{channels: map[wire.Name]int{}, sites: map[Source]int{}}, taps: map[booth.Member]*tap{},
+		work: work{channels: map[wire.Name]int{}, sites: map[Source]int{}}, taps: map[udpserver.Member]*tap{},
 		fullRefusals: rate.NewLimiter(rate.Every(loneWithin/loneDials), loneDials), reflector: reflector.New(),
 	}
-	config := booth.Config{
+	config := udpserver.Config{
 		Random: bufio.NewReader(rand.Reader), Send: d.send, Admits: d.admits, Quota: s.welcome().Quota,
 		Connected: func(channel wire.Name) bool { return len(s.hub.list(channel)) > 0 },
 		Leases:    s.limits.Leases, AddrDatagramRate: s.limits.AddrDatagramRate, AddrByteRate: s.limits.AddrByteRate,
@@ -67,8 +67,8 @@ func (s *Server) ServeDatagrams(port udpport.Port, dir string) {
 	if s.intercept == nil {
 		d.reader, _ = s.handler.(PromptReader)
 	}
-	d.booth = booth.New(config, time.Now())
-	d.booth.SetFloors(d.files.load())
+	d.udpServer = udpserver.New(config, time.Now())
+	d.udpServer.SetFloors(d.files.load())
 	d.renewKeys()
 	s.datagrams.Store(d)
 	s.workers.Go(func() { port.Serve(d) })
@@ -105,11 +105,11 @@ func (d *datagrams) sendRun() {
 	d.run = d.run[:0]
 }
 
-func (d *datagrams) answer(r *booth.Request, m wire.Message) {
+func (d *datagrams) answer(r *udpserver.Request, m wire.Message) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.answering = true
-	d.booth.Answer(r, m)
+	d.udpServer.Answer(r, m)
 	d.answering = false
 	d.sendRun()
 }
@@ -123,7 +123,7 @@ func (d *datagrams) admits(p *datagram.Pass) bool {
 func (c *conn) ticket() (ticket string) {
 	if d := c.server.datagrams.Load(); d != nil {
 		if secret, ok := datagram.Export(new(c.tls.ConnectionState()), c.channel.name); ok {
-			d.locked(func() { ticket = d.booth.Issue(time.Now(), secret, c.channel.name, c.token, c.addr.Addr()) })
+			d.locked(func() { ticket = d.udpServer.Issue(time.Now(), secret, c.channel.name, c.token, c.addr.Addr()) })
 		}
 	}
 	return ticket
@@ -137,7 +137,7 @@ func (c *conn) knowsFlags() bool {
 func (c *conn) alone() bool {
 	alone := len(c.channel.list()) == 1 && c.knowsFlags()
 	if d := c.server.datagrams.Load(); alone && d != nil && d.leased.Load() {
-		d.locked(func() { alone = d.booth.OnlyLease(c.member()) })
+		d.locked(func() { alone = d.udpServer.OnlyLease(c.member()) })
 	}
 	return alone
 }
@@ -150,14 +150,14 @@ func (d *datagrams) Take(from udpport.Addr, b []byte) {
 		return
 	}
 	if d.reflector.Answer(b, from.Remote) {
-		d.locked(func() { d.booth.Reflect(time.Now(), from, b) })
+		d.locked(func() { d.udpServer.Reflect(time.Now(), from, b) })
 		return
 	}
 	if s.handler != nil && d.port.Behind() {
 		d.behindUntil.Store(int64(s.now() + behindFor))
 	}
 	d.mu.Lock()
-	whole := d.booth.Take(time.Now(), from, b, r)
+	whole := d.udpServer.Take(time.Now(), from, b, r)
 	d.mu.Unlock()
 	if d.triage.noteDatagram(); !whole {
 		return
@@ -192,12 +192,12 @@ func (d *datagrams) EndTurn() {
 }
 
 // tell passes m to the leases of the sender's channel: all others, or the one with the ID to. It returns how many there were.
-func (d *datagrams) tell(from booth.Member, to uint32, m wire.Message) (told int) {
+func (d *datagrams) tell(from udpserver.Member, to uint32, m wire.Message) (told int) {
 	if d == nil || !d.leased.Load() {
 		return 0
 	}
 	d.mu.Lock()
-	members := d.booth.AppendMembers(make([]booth.Member, 0, 8), from.Channel)
+	members := d.udpServer.AppendMembers(make([]udpserver.Member, 0, 8), from.Channel)
 	d.mu.Unlock()
 	for _, member := range members {
 		if member != from && (to == 0 || to == member.ID) {
@@ -210,26 +210,26 @@ func (d *datagrams) tell(from booth.Member, to uint32, m wire.Message) (told int
 
 // tellAll passes m to every lease, until ctx ends.
 func (d *datagrams) tellAll(ctx context.Context, m wire.Message) {
-	var members []booth.Member
+	var members []udpserver.Member
 	for page, more := 0, d != nil; more && ctx.Err() == nil; page++ {
-		d.locked(func() { members, more = d.booth.Page(page) })
+		d.locked(func() { members, more = d.udpServer.Page(page) })
 		for _, member := range members {
 			d.deliver(member, m)
 		}
 	}
 }
 
-func (d *datagrams) deliver(to booth.Member, m wire.Message) {
+func (d *datagrams) deliver(to udpserver.Member, m wire.Message) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.booth.Tell(time.Now(), to, m)
-	if due := d.booth.Due(); due.Before(d.due) && len(d.sooner) == 0 {
+	d.udpServer.Tell(time.Now(), to, m)
+	if due := d.udpServer.Due(); due.Before(d.due) && len(d.sooner) == 0 {
 		d.due = due
 		d.sooner <- struct{}{}
 	}
 }
 
-// keep is the booth's clock.
+// keep is the UDP server's clock.
 func (d *datagrams) keep() {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
@@ -241,8 +241,8 @@ func (d *datagrams) keep() {
 		case <-timer.C:
 		}
 		d.locked(func() {
-			d.booth.Tick(time.Now())
-			d.due = d.booth.Due()
+			d.udpServer.Tick(time.Now())
+			d.due = d.udpServer.Due()
 			timer.Reset(max(time.Until(d.due), minTick))
 		})
 		d.closeTaps()
@@ -252,7 +252,7 @@ func (d *datagrams) keep() {
 
 func (d *datagrams) renewKeys() {
 	if d.files.renew(time.Now()) {
-		d.locked(func() { d.booth.SetKeys(d.files.keys, d.files.today) })
+		d.locked(func() { d.udpServer.SetKeys(d.files.keys, d.files.today) })
 	}
 }
 
@@ -278,6 +278,6 @@ func (d *datagrams) close() {
 	_ = d.port.Close() // nothing waits to be written
 	d.closeTaps()
 	var floors []byte
-	d.locked(func() { floors = d.booth.Floors() })
+	d.locked(func() { floors = d.udpServer.Floors() })
 	d.files.saveFloors(floors)
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
-	"keystead.example/keystead/internal/server/booth"
+	"keystead.example/keystead/internal/server/udpserver"
 )
 
 // cause is one reason for turning a client away. Every case is counted, and one
@@ -93,7 +93,7 @@ func (m *metrics) register(s *Server, registry prometheus.Registerer, logger *sl
 	m.dropped.denied = dropped.WithLabelValues("denied")
 	m.dropped.busy = dropped.WithLabelValues("busy")
 
-	counts := new(booth.Counts) // guarded by the booth's lock
+	counts := new(udpserver.Counts) // guarded by the UDP server's lock
 	for outcome, count := range map[string]*uint64{
 		"request": &counts.Requests, "ask": &counts.Asks, "sent": &counts.Sent, "junk": &counts.Junk, "bad_ticket": &counts.Refused,
 		"stale": &counts.Stale, "repeated": &counts.Repeated, "no_lease": &counts.Reset, "address_rate": &counts.Limited, "no_room": &counts.Full,
@@ -102,7 +102,7 @@ func (m *metrics) register(s *Server, registry prometheus.Registerer, logger *sl
 		opts := prometheus.CounterOpts{Name: prefix + "datagrams_total", Help: "Datagrams, by what became of them.", ConstLabels: prometheus.Labels{"outcome": outcome}}
 		auto.NewCounterFunc(opts, func() (n float64) {
 			if d := s.datagrams.Load(); d != nil {
-				d.locked(func() { *counts = d.booth.Counts; n = float64(*count) })
+				d.locked(func() { *counts = d.udpServer.Counts; n = float64(*count) })
 			}
 			return n
 		})

@@ -4,7 +4,7 @@ import (
 	"bytes"
 
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/server/booth"
+	"keystead.example/keystead/internal/server/udpserver"
 )
 
 // batch gathers the effects of some reads, so that each connection is written to
@@ -224,7 +224,7 @@ func (s *Server) welcome() *wire.Welcome {
 func (c *conn) forward(p wire.Packet, b *batch) { c.server.forward(c.member(), c.channel.list(), p, b) }
 
 // forward passes a packet on to a channel's connections and leases.
-func (s *Server) forward(from booth.Member, conns []*conn, p wire.Packet, b *batch) {
+func (s *Server) forward(from udpserver.Member, conns []*conn, p wire.Packet, b *batch) {
 	f := outFrame{head: wire.AppendPacketHeader(b.head[:0], from.ID, len(p.Data)), body: p.Data}
 	found := false
 	for _, to := range conns {

@@ -183,7 +183,7 @@ func (s *Server) Connections() int { return s.gate.count() }
 // Leases returns how many devices watch the server by datagram.
 func (s *Server) Leases() (n int) {
 	if d := s.datagrams.Load(); d != nil {
-		d.locked(func() { n = d.booth.Leases() })
+		d.locked(func() { n = d.udpServer.Leases() })
 	}
 	return n
 }

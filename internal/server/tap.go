@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/server/booth"
+	"keystead.example/keystead/internal/server/udpserver"
 )
 
 // tap shows an Interceptor all of one device's requests and leases as if they were one connection,
@@ -38,7 +38,7 @@ func (d *datagrams) openTap(v *visitor) *tap {
 	return t
 }
 
-func (d *datagrams) tapOf(m booth.Member) (t *tap) {
+func (d *datagrams) tapOf(m udpserver.Member) (t *tap) {
 	if d.server.intercept != nil {
 		d.locked(func() { t = d.taps[m] })
 	}
@@ -52,7 +52,7 @@ func (d *datagrams) closeTaps() {
 	d.locked(func() {
 		looked := 0
 		for m, t := range d.taps {
-			if looked++; d.shut || !d.booth.Holds(m) {
+			if looked++; d.shut || !d.udpServer.Holds(m) {
 				delete(d.taps, m)
 				gone = append(gone, t)
 			} else if looked > sample {

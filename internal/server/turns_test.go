@@ -6,13 +6,13 @@ import (
 	"testing/synctest"
 
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/server/booth"
+	"keystead.example/keystead/internal/server/udpserver"
 )
 
 func TestAnAddressWithManyVaultsLeavesTurnsForOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		from := func(addr string, vault byte) Client {
-			return &visitor{request: booth.Request{Member: booth.Member{Channel: wire.Name{vault}}, Payer: netip.MustParseAddr(addr)}}
+			return &visitor{request: udpserver.Request{Member: udpserver.Member{Channel: wire.Name{vault}}, Payer: netip.MustParseAddr(addr)}}
 		}
 		turns, end, served := newTurns(maxFetches), make(chan struct{}), false
 		defer close(end)

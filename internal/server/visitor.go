@@ -4,13 +4,13 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/server/booth"
+	"keystead.example/keystead/internal/server/udpserver"
 )
 
 // visitor is the Client of one request that came by datagram.
 type visitor struct {
 	d       *datagrams
-	request booth.Request
+	request udpserver.Request
 }
 
 func (v *visitor) ID() uint32         { return v.request.ID }
@@ -19,7 +19,7 @@ func (v *visitor) Source() Source     { return SourceOf(v.request.Payer) }
 func (v *visitor) Close()             { v.d.deliver(v.request.Member, &wire.Refusal{Code: wire.RefusedBusy}) }
 
 func (v *visitor) Spend(bytes int) {
-	v.d.locked(func() { v.d.booth.Spend(&v.request, bytes) })
+	v.d.locked(func() { v.d.udpServer.Spend(&v.request, bytes) })
 }
 
 func (v *visitor) Send(m wire.Message) {
@@ -42,7 +42,7 @@ func (v *visitor) answer(m wire.Message) {
 	case refusal != nil && refusal.Limit == wire.LimitDisk && isBare(v.request.Message) && !d.fullRefusals.Allow():
 		// A device dials to believe a refusal. A full disk would so bring a crowd's dials, for check-ins that nobody waits for.
 		d.server.metrics.dropped.busy.Inc()
-		d.locked(func() { d.booth.Busy(&v.request, maxBusy) })
+		d.locked(func() { d.udpServer.Busy(&v.request, maxBusy) })
 	default:
 		d.answer(&v.request, m)
 	}
@@ -55,7 +55,7 @@ func isBare(request wire.Message) bool {
 }
 
 // visit does for a request what conn.handle does for a frame.
-func (d *datagrams) visit(r booth.Request) {
+func (d *datagrams) visit(r udpserver.Request) {
 	s, v := d.server, &visitor{d, r}
 	tap := d.openTap(v)
 	switch m := tap.inbound(v, r.Message).(type) {
@@ -104,7 +104,7 @@ func (d *datagrams) beginWork(v *visitor, writes bool, now time.Duration) bool {
 		return true
 	}
 	if d.server.metrics.dropped.busy.Inc(); writes {
-		d.booth.Busy(&v.request, wait)
+		d.udpServer.Busy(&v.request, wait)
 	}
 	return false
 }

@@ -20,4 +20,4 @@ It stores only those to which a paired peer's signed statement leads by hashes, 
 **What it costs.** One more read in a connection, only while a peer's deposit falls short and the box has a slot of no peer's. A thief can make a reader fetch up to 32 MiB in vain.
 He can also empty the slot. The reader then knows that it is behind, as when a mailbox withholds it.
 
-**Tests.** `keeper-is-removed-by-its-reader` failed before. `keeper-is-removed-with-a-later-edit` holds that nothing else comes in, and `keeper-is-removed-by-its-reader-who-waits` the safe side when the pages are withheld. No test has the second row of the table.
+**Tests.** `supplier-is-removed-by-its-reader` failed before. `supplier-is-removed-with-a-later-edit` holds that nothing else comes in, and `supplier-is-removed-by-its-reader-who-waits` the safe side when the pages are withheld. No test has the second row of the table.

@@ -67,7 +67,7 @@ func judgeLoad(shares []manifest) report.Generator {
 	if g.LateP99MS > tolerableMS {
 		reasons = append(reasons, fmt.Sprintf("1%% of its timers fired %.0f ms late or more", g.LateP99MS))
 	}
-	// A light device that is late by less than the courier's slack loads the servers as one that is on time.
+	// A light device that is late by less than the delivery client's slack loads the servers as one that is on time.
 	const tolerableForLightMS = 50
 	if l := judgeLight(shares); l != nil && l.LateMS[0] > tolerableForLightMS {
 		reasons = append(reasons, fmt.Sprintf("1%% of the light devices' timers fired %.0f ms late or more", l.LateMS[0]))

@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/server/booth"
+	"keystead.example/keystead/internal/server/udpserver"
 )
 
 // Behaviour is a way to misbehave, named as in workload files.
@@ -162,7 +162,7 @@ func (l *Liar) Open(now time.Time, c Conn, side int) {
 	l.close(c)
 	l.opened++
 	opened := &conn{Conn: c, serial: l.opened, opened: now, side: side, number: c.ID}
-	if ch := l.channel(c.Channel); c.ID >= booth.FirstID { // whose IDs are random
+	if ch := l.channel(c.Channel); c.ID >= udpserver.FirstID { // whose IDs are random
 		ch.leases++
 		opened.number = ch.leases
 	}

@@ -73,7 +73,7 @@ func (d *device) awaitAnswer(p *path) {
 
 func (d *device) ask(p *path, request wire.Message) {
 	p.request, p.sentAt, p.mustRead = request, d.clock.Now, false
-	d.courier.Send(p.Path, request)
+	d.delivery.Send(p.Path, request)
 	d.due(p.sentAt + tuning.MailboxLate)
 }
 
@@ -190,7 +190,7 @@ func (d *device) fetch(p *path) {
 		p.offer, p.fetches = note{}, false
 	} else if !d.fetching() && !d.awaitsBacklog() {
 		p.fetches = true
-		d.courier.Send(p.Path, &wire.FetchRange{Slot: slotID(d.crowd.keys[p.offer.from]), Part: partID(p.offer.part), Length: wire.MaxBacklogPart})
+		d.delivery.Send(p.Path, &wire.FetchRange{Slot: slotID(d.crowd.keys[p.offer.from]), Part: partID(p.offer.part), Length: wire.MaxBacklogPart})
 	}
 }
 

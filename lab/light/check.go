@@ -84,7 +84,7 @@ func (d *device) check(p *path, reply *wire.CheckedIn) (heads, parts []note, err
 
 func (d *device) openPart(slot wire.SlotID, part wire.Part) (n note, ok bool) {
 	n, ok = open(&d.vault.secret, len(d.held), part.Data)
-	return n, ok && n.kind == delivery && d.slotOwner(slot) == int(n.from) && part.ID == partID(n.held.total())
+	return n, ok && n.kind == handover && d.slotOwner(slot) == int(n.from) && part.ID == partID(n.held.total())
 }
 
 func (d *device) checkSlots(p *path, read *wire.ReadBox, reply *wire.CheckedIn) (heads []note, err error) {

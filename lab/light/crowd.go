@@ -13,7 +13,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/datagram"
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/sync/courier"
+	"keystead.example/keystead/internal/sync/delivery"
 	"keystead.example/keystead/internal/sync/schedule/tuning"
 	"keystead.example/keystead/lab/workload"
 )
@@ -29,7 +29,7 @@ type Crowd struct {
 
 	mu      sync.Mutex
 	random  *rand.Rand
-	world   courier.World
+	world   delivery.World
 	minters []*datagram.Responder // by server
 	vaults  map[int]*vault
 	timers  timers // of every device
@@ -71,7 +71,7 @@ func NewCrowd(f *Fleet, network Network, index, of int) (*Crowd, error) {
 		vaults: map[int]*vault{}, ports: newPorts(network, index, of), tally: Tally{Counts: map[Count]int{}},
 		unchecked: make([]receipts, len(f.Servers)), far: delayLine{sooner: make(chan struct{}, 1)},
 	}
-	c.world = courier.World{Wall: time.Now, Mono: c.now, Rand: source}
+	c.world = delivery.World{Wall: time.Now, Mono: c.now, Rand: source}
 	for i := range f.Servers {
 		c.minters = append(c.minters, datagram.NewResponder(source))
 		c.minters[i].SetKeys(f.ticketKeys(i), datagram.DayOf(time.Now()))

@@ -9,16 +9,16 @@ import (
 	"keystead.example/keystead/internal/host/paths"
 	"keystead.example/keystead/internal/proto/datagram"
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/sync/courier"
+	"keystead.example/keystead/internal/sync/delivery"
 	"keystead.example/keystead/internal/sync/schedule/clock"
 	"keystead.example/keystead/internal/sync/schedule/tuning"
 	"keystead.example/keystead/lab/workload"
 )
 
 // home is the one network that a light device knows.
-const home courier.Network = 1
+const home delivery.Network = 1
 
-// device drives one courier through the device's times online.
+// device drives one delivery client through the device's times online.
 type device struct {
 	crowd  *Crowd
 	vault  *vault
@@ -27,7 +27,7 @@ type device struct {
 	addr   netip.Addr           // zero unless on loopback
 	paths  []path
 	doors  []path // to its gateways
-	passes courier.Passes
+	passes delivery.Passes
 
 	held     holdings
 	counters []uint32 // of its own latest statement, and of the latest that it has dealt with of each peer
@@ -43,7 +43,7 @@ type device struct {
 
 // visit is one time online.
 type visit struct {
-	courier    *courier.Courier
+	delivery   *delivery.Client
 	budget     paths.Budget
 	since      time.Duration // when it was due
 	missed     holdings      // what had been sent by then, until it has that
@@ -67,7 +67,7 @@ type path struct {
 
 // standing is what a path forgets at the end of a visit.
 type standing struct {
-	route *route // while the courier wants a connection
+	route *route // while the delivery client wants a connection
 	choice
 	open, welcomed, leased, failing bool
 	rtt                             time.Duration
@@ -106,9 +106,9 @@ func (d *device) mintTickets() {
 		}
 		sealed := datagram.Pass{Device: c.random.Uint64(), Channel: p.Channel, Born: datagram.DayOf(then)}
 		datagram.Fill(c.world.Rand, sealed.Secret[:])
-		pass := &courier.Pass{Trip: cmp.Or(p.trip, trip), RenewAt: then.Add(renewIn).Unix(), Network: home, UsedAt: then.Unix(), TestedAt: then.Unix()}
+		pass := &delivery.Pass{Trip: cmp.Or(p.trip, trip), RenewAt: then.Add(renewIn).Unix(), Network: home, UsedAt: then.Unix(), TestedAt: then.Unix()}
 		if d.plan.NoUDP {
-			pass.Doubt = courier.NonePass
+			pass.Doubt = delivery.NonePass
 		}
 		if sealed.Origin = datagram.NetworkOf(c.network.Source); d.addr.IsValid() {
 			sealed.Origin = datagram.NetworkOf(d.addr)
@@ -149,7 +149,7 @@ func (d *device) arrive(now time.Duration) {
 			d.edit(d.plan.Brings)
 		}
 	}
-	d.visit = &visit{courier: courier.New(&c.world, &d.passes, home), since: d.turnAt, storing: fromStorm && d.plan.Brings > 0}
+	d.visit = &visit{delivery: delivery.New(&c.world, &d.passes, home), since: d.turnAt, storing: fromStorm && d.plan.Brings > 0}
 	d.clock.Now = now + epoch
 	if d.held.lacks(d.vault.sent) > 0 {
 		d.missed = slices.Clone(d.vault.sent)
@@ -166,7 +166,7 @@ func (d *device) arrive(now time.Duration) {
 }
 
 func (d *device) leave() {
-	d.courier.Leave()
+	d.delivery.Leave()
 	d.flush()
 	d.endVisit()
 	d.planArrival(d.plan.Away[0].Until)
@@ -256,23 +256,23 @@ func (d *device) passed(at *time.Duration) bool {
 	return due
 }
 
-// flush does what the courier asks, and reports whether it had news.
+// flush does what the delivery client asks, and reports whether it had news.
 func (d *device) flush() (wake time.Duration, news bool) {
-	actions, wake := d.courier.Flush()
+	actions, wake := d.delivery.Flush()
 	for i := range actions {
 		a := &actions[i]
 		p := d.pathOf(&a.Path)
-		switch news = news || a.Verb >= courier.Opening; a.Verb {
-		case courier.Transmit:
+		switch news = news || a.Verb >= delivery.Opening; a.Verb {
+		case delivery.Transmit:
 			d.crowd.count(Datagrams)
 			d.crowd.ports.send(p, a.Datagram)
-		case courier.Connect:
+		case delivery.Connect:
 			p.connect()
-		case courier.Hangup:
+		case delivery.Hangup:
 			p.hangUp()
-		case courier.Write:
+		case delivery.Write:
 			p.route.write(a.Message)
-		case courier.Break:
+		case delivery.Break:
 			p.route.drop()
 		default:
 			d.hear(p, a)
@@ -282,27 +282,27 @@ func (d *device) flush() (wake time.Duration, news bool) {
 	return wake, news
 }
 
-// hear takes what the courier would tell a scheduler.
-func (d *device) hear(p *path, a *courier.Action) {
+// hear takes what the delivery client would tell a scheduler.
+func (d *device) hear(p *path, a *delivery.Action) {
 	switch a.Verb {
-	case courier.Opening:
+	case delivery.Opening:
 		d.opening(p, a.Trip, a.Leased)
-	case courier.Moved:
+	case delivery.Moved:
 		if p.leased = a.Leased; !p.leased && p.held {
 			p.greets = true
 		}
-	case courier.Up:
+	case delivery.Up:
 		d.noteWelcome(p)
 		d.up(p)
-	case courier.Down:
+	case delivery.Down:
 		d.down(p)
-	case courier.Missed:
+	case delivery.Missed:
 		p.greets = p.greets || !p.standby || d.clock.Within(d.changedAt, tuning.CallLagging)
 		p.mustRead = true
 		d.clock.Sooner(&p.readAt, 0)
-	case courier.Deafened:
+	case delivery.Deafened:
 		p.greets = true
-	case courier.Receive:
+	case delivery.Receive:
 		d.receive(p, a.Message)
 	}
 }
@@ -330,7 +330,7 @@ func (d *device) pathOf(wanted *wire.Path) *path {
 			}
 		}
 	}
-	panic("the courier names a path that it was not given")
+	panic("the delivery client names a path that it was not given")
 }
 
 func (d *device) anyPath(role wire.Role, pass func(*path) bool) bool {

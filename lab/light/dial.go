@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/sync/courier"
+	"keystead.example/keystead/internal/sync/delivery"
 	"keystead.example/keystead/internal/sync/ramp"
 	"keystead.example/keystead/internal/sync/routes"
 	"keystead.example/keystead/internal/sync/schedule/clock"
@@ -122,7 +122,7 @@ func (d *device) down(p *path) {
 
 // drop gives up on a server, so that another stands in.
 func (d *device) drop(p *path) {
-	d.courier.Drop(p.Path)
+	d.delivery.Drop(p.Path)
 	p.failing = true
 	d.lose(p)
 }
@@ -194,7 +194,7 @@ func (d *device) outruns(p *path) bool {
 	return unused && p.leased && d.anyPath(p.Role, func(o *path) bool { return o.wanted && !o.spare && !o.welcomed && !o.failing })
 }
 
-// choosePaths tells the courier which paths to keep open.
+// choosePaths tells the delivery client which paths to keep open.
 func (d *device) choosePaths() {
 	if d.chosen && d.ramp.Over() && !d.due(d.chooseAt) {
 		return
@@ -274,7 +274,7 @@ func (d *device) reviewHunt() {
 
 func (d *device) want(choices []routes.Choice) {
 	choices = d.withoutStandby(choices)
-	wants := make([]courier.Want, 0, len(choices))
+	wants := make([]delivery.Want, 0, len(choices))
 	for i := range d.paths {
 		p := &d.paths[i]
 		at := slices.IndexFunc(choices, func(c routes.Choice) bool { return c.Route == i })
@@ -300,13 +300,13 @@ func (d *device) want(choices []routes.Choice) {
 		p.rank, p.standby = c.Rank, c.Standby
 		probes := p.spare && (p.failing || !p.held && (d.muster != nil || d.outruns(p)))
 		p.held = !p.standby && (p.Role == wire.Relay && !probes || len(d.vault.relays) == 0)
-		want := courier.Want{Path: p.Path}
+		want := delivery.Want{Path: p.Path}
 		if p.held {
-			want.Use = courier.Hold
+			want.Use = delivery.Hold
 		}
 		wants = append(wants, want)
 	}
-	d.courier.Want(d.withGateways(wants))
+	d.delivery.Want(d.withGateways(wants))
 }
 
 // seemsAlive reports whether a path is to one of a list's dead mailboxes, and the device has yet to find that out.

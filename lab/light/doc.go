@@ -2,7 +2,7 @@
 //
 // A light device speaks the real protocol to real servers. The product's own packages decide which ranks it uses (routes), when it
 // opens them after an outage (ramp), how long it waits for its peers (muster), every wait (tuning), and whether a message goes by
-// datagram or by connection (courier, Backoff and Budget). A short script stands in for the scheduler that joins those: dial.go, talk.go,
+// datagram or by connection (delivery, Backoff and Budget). A short script stands in for the scheduler that joins those: dial.go, talk.go,
 // box.go and deposit.go. A test plays one plan with both kinds of device, and fails if their traffic differs by over 15%.
 //
 // It checks every answer against what its vault's devices really wrote (check.go). It has a socket and a goroutine only

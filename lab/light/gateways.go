@@ -6,7 +6,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/datagram"
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/sync/courier"
+	"keystead.example/keystead/internal/sync/delivery"
 	"keystead.example/keystead/internal/sync/routes"
 )
 
@@ -36,18 +36,18 @@ func (d *device) gateways() (places []*place) {
 	return places
 }
 
-// makeDoors gives a device the paths by which its courier reaches a gateway that it does not hold.
+// makeDoors gives a device the paths by which its delivery client reaches a gateway that it does not hold.
 func (d *device) makeDoors() {
 	for _, p := range d.gateways() {
 		door := *p
-		door.Path = courier.Gateways([]wire.Path{p.Path})[0].Path
+		door.Path = delivery.Gateways([]wire.Path{p.Path})[0].Path
 		d.doors = append(d.doors, path{place: &door, device: d})
 	}
 }
 
-func (d *device) withGateways(wants []courier.Want) []courier.Want {
+func (d *device) withGateways(wants []delivery.Want) []delivery.Want {
 	for i := range d.doors {
-		wants = append(wants, courier.Want{Path: d.doors[i].Path, Use: courier.Gateway})
+		wants = append(wants, delivery.Want{Path: d.doors[i].Path, Use: delivery.Gateway})
 	}
 	return wants
 }
@@ -60,11 +60,11 @@ func (d *device) withoutStandby(choices []routes.Choice) []routes.Choice {
 }
 
 // sentThrough has a ticket be one that came through the relays that a device holds.
-func (d *device) sentThrough(sealed *datagram.Pass, pass *courier.Pass, then time.Time) {
+func (d *device) sentThrough(sealed *datagram.Pass, pass *delivery.Pass, then time.Time) {
 	gateways := d.gateways()
 	for _, p := range slices.Backward(gateways[:min(len(gateways), usualRelays)]) {
 		sealed.SentTo(datagram.NetworkOf(d.crowd.network.Servers[p.server].Addr()), then)
-		pass.Network, pass.Trip = courier.NetworkAt(p.Server.Key), p.trip+d.hop()
+		pass.Network, pass.Trip = delivery.NetworkAt(p.Server.Key), p.trip+d.hop()
 	}
 }
 
@@ -113,7 +113,7 @@ func (r *route) takeForwarded(m *wire.Forwarded) {
 	if d, conn := r.device, r.conn; !d.crowd.loses() {
 		d.later(d.hop(), func() {
 			if r.route == r && r.conn == conn {
-				d.courier.Read(r.Path, m)
+				d.delivery.Read(r.Path, m)
 			}
 		})
 	}

@@ -18,7 +18,7 @@ const (
 	statement             // brings no edit; also a slot's head
 	push                  // brings edits, and is acknowledged
 	bringing              // a greeting and a push in one
-	delivery              // brings edits, and is not; also a part
+	handover              // brings edits, and is not; also a part
 )
 
 // holdings counts the edits of each device of a vault.
@@ -92,7 +92,7 @@ func open(secret *[32]byte, devices int, b []byte) (n note, ok bool) {
 
 // deposit returns a part that brings all that the sender holds. Its ID is the number of those edits.
 func (n note) deposit(secret *[32]byte, editBytes int) wire.Part {
-	n.kind = delivery
+	n.kind = handover
 	return wire.Part{ID: partID(n.held.total()), Data: n.seal(secret, min(editOverhead+editBytes, wire.MaxBacklogPart))}
 }
 

@@ -111,7 +111,7 @@ func (r reader) Take(from udpport.Addr, datagram []byte) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if p := r.ports.paths[end{r.socket, from}]; p != nil && r.ctx.Err() == nil && p.device.visit != nil && p.passesDatagrams() && !r.loses() && p.device.courier.Take(p.Path, datagram) {
+	if p := r.ports.paths[end{r.socket, from}]; p != nil && r.ctx.Err() == nil && p.device.visit != nil && p.passesDatagrams() && !r.loses() && p.device.delivery.Take(p.Path, datagram) {
 		p.device.step()
 	}
 }

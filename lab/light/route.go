@@ -22,7 +22,7 @@ const (
 	writeWithin = time.Second
 )
 
-// route keeps a path connected for as long as the courier wants that, by the product's rules for redials.
+// route keeps a path connected for as long as the delivery client wants that, by the product's rules for redials.
 type route struct {
 	*path
 	conn     *transport.Conn
@@ -113,8 +113,8 @@ func (r *route) knock(connectBy time.Time) {
 	ctx, cancel := context.WithDeadline(context.Background(), r.dialled.Add(paths.LongestDial))
 	r.cancel = cancel
 	dialer := transport.Dialer{
-		AsksTicket: r.device.courier.WantsTicket(r.Path),
-		CanWait:    r.device.courier.Dialling(r.Path),
+		AsksTicket: r.device.delivery.WantsTicket(r.Path),
+		CanWait:    r.device.delivery.Dialling(r.Path),
 		Dial:       func(ctx context.Context, _, _ string) (net.Conn, error) { return r.reach(ctx, connectBy) },
 	}
 	go func() {
@@ -140,7 +140,7 @@ func (r *route) reach(ctx context.Context, deadline time.Time) (net.Conn, error)
 	if limited.Err() == nil {
 		r.tell(func() {
 			if r.device.budget.Answered(deadline, time.Since(r.dialled)); err == nil {
-				wait = r.device.courier.Reached(r.Path, time.Since(r.dialled))
+				wait = r.device.delivery.Reached(r.Path, time.Since(r.dialled))
 			}
 		})
 	}
@@ -152,14 +152,14 @@ func (r *route) reach(ctx context.Context, deadline time.Time) (net.Conn, error)
 
 func (r *route) join(ctx context.Context, dialer transport.Dialer) (*transport.Conn, error) {
 	d := r.device
-	late := time.AfterFunc(paths.LateDial, func() { r.tell(func() { d.courier.Late(r.Path) }) })
+	late := time.AfterFunc(paths.LateDial, func() { r.tell(func() { d.delivery.Late(r.Path) }) })
 	conn, err := dialer.Open(ctx, r.Server)
 	if late.Stop(); err != nil {
 		return nil, err
 	}
 	wanted := r.tell(func() {
 		r.conn, r.corked = conn, wire.Append(nil, transport.Hello(r.Server, r.Channel))
-		d.courier.Opened(r.Path, min(conn.RTT, paths.LateDial))
+		d.delivery.Opened(r.Path, min(conn.RTT, paths.LateDial))
 		d.step()
 		r.send(r.corked)
 		r.corked = nil
@@ -170,7 +170,7 @@ func (r *route) join(ctx context.Context, dialer transport.Dialer) (*transport.C
 	if err := conn.AwaitWelcome(ctx, conn); err != nil {
 		return nil, err
 	}
-	r.tell(func() { d.courier.Welcomed(r.Path, conn.Welcome, conn.Ticket(r.Channel), conn.Addr()) })
+	r.tell(func() { d.delivery.Welcomed(r.Path, conn.Welcome, conn.Ticket(r.Channel), conn.Addr()) })
 	return conn, nil
 }
 
@@ -190,14 +190,14 @@ func (r *route) read(conn *transport.Conn) {
 				r.takeForwarded(m)
 				return
 			}
-			r.device.courier.Read(r.Path, m)
+			r.device.delivery.Read(r.Path, m)
 		})
 	}
 }
 
 func (r *route) lost(err error) {
 	if r.retry.Lasted(time.Since(r.dialled)) && !r.dropped {
-		r.device.courier.Suspect()
+		r.device.delivery.Suspect()
 	}
 	r.failed(err, time.Now())
 }
@@ -215,7 +215,7 @@ func (r *route) failed(err error, since time.Time) {
 	delay := r.retry.Next(paths.Failure{At: time.Now(), Spare: spare, Dropped: r.dropped}, c.upTo)
 	r.drop()
 	r.conn, r.waiting = nil, true
-	d.courier.Closed(r.Path)
+	d.delivery.Closed(r.Path)
 	asked := paths.RetryAfter(err)
 	r.after(max(time.Until(since.Add(delay)), 0)+asked, func() {
 		r.after(time.Until(d.budget.Turn(time.Now(), since.Add(asked), c.upTo)), r.dial)
@@ -246,5 +246,5 @@ func (d *device) endOutage() {
 			r.after(d.crowd.upTo(paths.AfterOutage), r.dial)
 		}
 	}
-	d.courier.Suspect()
+	d.delivery.Suspect()
 }

@@ -160,7 +160,7 @@ func (d *device) reviewMuster() {
 	m, f := d.muster, d.musterFacts()
 	for i := range d.peers {
 		if p := &d.peers[i]; p.greetedOn != nil && p.greetedOn.open && m.Serve(format.DeviceID{byte(i)}, f) {
-			d.send(p.greetedOn, p.greeter, d.note(delivery).seal(&d.vault.secret, min(ackSize+p.held.lacks(d.held)*meanEdit, wire.MaxData)))
+			d.send(p.greetedOn, p.greeter, d.note(handover).seal(&d.vault.secret, min(ackSize+p.held.lacks(d.held)*meanEdit, wire.MaxData)))
 		}
 	}
 	if !m.Over(f) {
@@ -247,7 +247,7 @@ func (d *device) send(p *path, to uint32, data []byte) {
 	if d.crowd.count(Packets); p.server == ideal {
 		d.sendIdeal(p, to, data)
 	} else {
-		d.courier.Send(p.Path, &wire.Packet{Peer: to, Data: data})
+		d.delivery.Send(p.Path, &wire.Packet{Peer: to, Data: data})
 	}
 }
 
@@ -434,7 +434,7 @@ func (d *device) answer(p *path, to uint32, n note, first, news bool) {
 	case news && (n.kind == greeting || n.kind == statement):
 		say(bringing, ackSize+lacking*meanEdit)
 	case asks && lacking > 0 && (!first || d.answersFor(n.from)):
-		say(delivery, ackSize+lacking*meanEdit)
+		say(handover, ackSize+lacking*meanEdit)
 	case asks && (first || p.rank == 0), news, first && n.stage != format.MusterClosing:
 		say(statement, ackSize)
 	}

@@ -8,11 +8,11 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/sync/courier"
+	"keystead.example/keystead/internal/sync/delivery"
 )
 
-// After "setup datagrams", the product's courier stands between each device's core and its routes,
-// and each server has the product's booth. Without it, devices are on TCP alone.
+// After "setup datagrams", the product's delivery client stands between each device's core and its routes,
+// and each server has the product's UDP server. Without it, devices are on TCP alone.
 type datagramSettings struct {
 	datagrams bool
 	rough     bool // the seed gives each device's network its faults
@@ -45,7 +45,7 @@ func (w *world) pass(d time.Duration) {
 // tickets is a folder's file of them.
 type tickets struct {
 	key crypt.Secret
-	courier.Passes
+	delivery.Passes
 }
 
 func (t *tickets) clone() (twin tickets) {
@@ -56,9 +56,9 @@ func (t *tickets) clone() (twin tickets) {
 	return twin
 }
 
-// carrier drives the courier of a running device, as package paths does.
+// carrier drives the delivery client of a running device, as package paths does.
 type carrier struct {
-	*courier.Courier
+	*delivery.Client
 	d       *device
 	lines   []*carried
 	sockets map[wire.Path]udpSocket
@@ -82,13 +82,13 @@ func (d *device) newCarrier() *carrier {
 			h.udp.off = d.w.gateways && h.udp.random.IntN(2) == 0
 		}
 	}
-	world := &courier.World{Wall: d.Wall, Rand: h.udp.source, Mono: func() time.Duration {
+	world := &delivery.World{Wall: d.Wall, Rand: h.udp.source, Mono: func() time.Duration {
 		if d.asleep {
 			return d.sleptAt - d.slept
 		}
 		return d.w.env.Now - d.slept
 	}}
-	return &carrier{Courier: courier.New(world, &d.tickets.Passes, courier.Network(h.udp.network)), d: d, sockets: map[wire.Path]udpSocket{}}
+	return &carrier{Client: delivery.New(world, &d.tickets.Passes, delivery.Network(h.udp.network)), d: d, sockets: map[wire.Path]udpSocket{}}
 }
 
 // wanted returns a route for each path that the device wants, whether or not that has a connection.
@@ -125,18 +125,18 @@ func (c *carrier) follow(out *core.Output) {
 }
 
 func (c *carrier) steer() {
-	var wants []courier.Want
+	var wants []delivery.Want
 	for _, l := range c.lines {
-		want := courier.Want{Path: l.path}
+		want := delivery.Want{Path: l.path}
 		if c.d.w.dozing || c.d.Core.Scheduler.Holds(l.path) {
-			want.Use = courier.Hold
+			want.Use = delivery.Hold
 		}
 		wants = append(wants, want)
 	}
 	c.tell(func() { c.Want(c.withGateways(wants)) })
 }
 
-// tell gives the courier an event. What follows from it waits until the core's step, if one is under way, is over.
+// tell gives the delivery client an event. What follows from it waits until the core's step, if one is under way, is over.
 func (c *carrier) tell(event func()) {
 	event()
 	if !c.due {
@@ -192,60 +192,60 @@ func (c *carrier) end() {
 
 func (c *carrier) networkChanged() {
 	clear(c.sockets)
-	c.tell(func() { c.NetworkChanged(courier.Network(c.d.hardware().udp.network)) })
+	c.tell(func() { c.NetworkChanged(delivery.Network(c.d.hardware().udp.network)) })
 }
 
-func (c *carrier) act(a courier.Action) {
+func (c *carrier) act(a delivery.Action) {
 	d := c.d
 	switch conn := d.connected(a.Path); {
-	case a.Verb == courier.Transmit:
+	case a.Verb == delivery.Transmit:
 		c.transmit(c.line(a.Path).route, a.Datagram)
-	case a.Verb == courier.Connect || a.Verb == courier.Hangup:
+	case a.Verb == delivery.Connect || a.Verb == delivery.Hangup:
 		var paths []wire.Path
 		for _, r := range d.routes {
 			if r.path != a.Path {
 				paths = append(paths, r.path)
 			}
 		}
-		if a.Verb == courier.Connect {
+		if a.Verb == delivery.Connect {
 			paths = append(paths, a.Path)
 		}
 		d.want(paths)
-	case a.Verb == courier.Write && conn != nil:
+	case a.Verb == delivery.Write && conn != nil:
 		conn.write(a.Message)
-	case a.Verb == courier.Break:
+	case a.Verb == delivery.Break:
 		d.drop(a.Path)
-	case a.Verb >= courier.Opening && !c.leaving:
+	case a.Verb >= delivery.Opening && !c.leaving:
 		d.input(func(k *core.Core) { c.report(k, a) })
 	}
 }
 
 // report tells the core what the library's driver does.
-func (c *carrier) report(k *core.Core, a courier.Action) {
+func (c *carrier) report(k *core.Core, a delivery.Action) {
 	switch l := c.line(a.Path); a.Verb {
-	case courier.Opening:
+	case delivery.Opening:
 		l.open = true
 		opening(k, a.Path, a.Trip)
 		k.Scheduler.Leased(a.Path, a.Leased)
-	case courier.Up:
+	case delivery.Up:
 		if c.has(a.Path.Role, func(l *carried) bool { return l.failed }) {
 			c.d.mayEndOutage(a.Path)
 		}
 		l.up, l.failed = true, false
 		welcomed(k, a.Path, a.Message.(*wire.Welcome))
-	case courier.Down:
+	case delivery.Down:
 		c.d.w.env.Logf("%s takes %s to be down", c.d.Name, l.conn)
 		l.open, l.up, l.failed = false, false, true
 		k.Scheduler.Down(a.Path)
-	case courier.Receive:
+	case delivery.Receive:
 		l.receive(k, a.Message)
-	case courier.Moved:
+	case delivery.Moved:
 		k.Scheduler.Leased(a.Path, a.Leased)
-	case courier.Missed:
+	case delivery.Missed:
 		c.d.w.env.Logf("%s may have missed something on %s", c.d.Name, l.conn)
 		c.d.w.env.Stats["gaps in leases"]++
 		k.Scheduler.Missed(a.Path)
-	case courier.Deafened:
+	case delivery.Deafened:
 		k.Scheduler.Deafened(a.Path)
 	}
 }

@@ -112,9 +112,9 @@ var facts = map[string]func(*device, *line) string{
 	"left-days": func(d *device, _ *line) string {
 		return fmt.Sprint((d.inquiry.Verdict().LeftUntil - d.Core.Replica.Now()) / (24 * time.Hour).Milliseconds())
 	},
-	"keepers": func(d *device, _ *line) string {
+	"suppliers": func(d *device, _ *line) string {
 		var names []string
-		for _, id := range d.Core.Scheduler.Keepers() {
+		for _, id := range d.Core.Scheduler.Suppliers() {
 			names = append(names, baseName(d.Core.Replica.Roster().Get(id).Name))
 		}
 		return model.List(names)

@@ -7,7 +7,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/datagram"
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/sync/courier"
+	"keystead.example/keystead/internal/sync/delivery"
 	"keystead.example/keystead/internal/sync/routes"
 )
 
@@ -17,13 +17,13 @@ import (
 const gatewayCount = 4
 
 // withGateways is the driver's part.
-func (c *carrier) withGateways(wants []courier.Want) []courier.Want {
+func (c *carrier) withGateways(wants []delivery.Want) []delivery.Want {
 	if !c.d.w.gateways || len(wants) == 0 || c.d.Core == nil {
 		return wants
 	}
 	r := c.d.Core.Replica
 	if secret, _ := r.Places.Rendezvous(); r.Editions.Servers() != nil {
-		wants = append(wants, courier.Gateways(routes.Paths(secret, r.Editions.Servers().InService(), wire.Relay, gatewayCount))...)
+		wants = append(wants, delivery.Gateways(routes.Paths(secret, r.Editions.Servers().InService(), wire.Relay, gatewayCount))...)
 	}
 	for i := range wants {
 		wants[i].NoUDP = c.d.hardware().udp.off

@@ -84,10 +84,10 @@ func (h *hardware) work(w *world) {
 	})
 }
 
-// handle gives an event of a connection to the device's courier, or else to its core, in its turn.
-func (c *conn) handle(messages int, toCourier func(*carrier), toCore func(*core.Core)) {
+// handle gives an event of a connection to the device's delivery client, or else to its core, in its turn.
+func (c *conn) handle(messages int, toDelivery func(*carrier), toCore func(*core.Core)) {
 	c.device.process(messages, func() {
-		if !c.closed && !c.tell(toCourier) {
+		if !c.closed && !c.tell(toDelivery) {
 			c.device.input(toCore)
 		}
 	})

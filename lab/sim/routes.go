@@ -34,7 +34,7 @@ func (w *world) newRoute(path wire.Path) *route {
 	return &route{path: path, server: w.servers[slices.IndexFunc(w.servers, func(s *server) bool { return s.entry == path.Server })]}
 }
 
-// tell gives an event of a route to the device's courier, and reports false if there is none.
+// tell gives an event of a route to the device's delivery client, and reports false if there is none.
 func (d *device) tell(r *route, event func(*carrier)) bool {
 	c := d.carrier
 	if c != nil && r != nil && !r.unwanted {

@@ -63,7 +63,7 @@ func (s *server) newBoxes(store *mailbox.MemStore) *mailbox.Boxes {
 func (s *server) restart() {
 	s.hangUp()
 	s.boxes = s.newBoxes(s.store)
-	s.openBooth()
+	s.openUDPServer()
 }
 
 func (s *server) hangUp() {

@@ -9,7 +9,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/datagram"
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/server/booth"
+	"keystead.example/keystead/internal/server/udpserver"
 	"keystead.example/keystead/lab/liar"
 	"keystead.example/keystead/lab/sim/env"
 	"keystead.example/keystead/lab/sim/links"
@@ -138,30 +138,30 @@ type caller struct {
 	flow *flow // if he comes through a gateway
 }
 
-// udpPort is a server's booth.
+// udpPort is a server's UDP server.
 type udpPort struct {
-	booth   *booth.Booth
-	source  *rand.ChaCha8
-	callers map[netip.AddrPort]caller
-	flows   map[flow]uint16 // a gateway's ports
-	tickAt  time.Time
+	udpServer *udpserver.Server
+	source    *rand.ChaCha8
+	callers   map[netip.AddrPort]caller
+	flows     map[flow]uint16 // a gateway's ports
+	tickAt    time.Time
 }
 
-// openBooth follows a start. Tickets outlast that, and leases do not.
-func (s *server) openBooth() {
+// openUDPServer follows a start. Tickets outlast that, and leases do not.
+func (s *server) openUDPServer() {
 	if !s.w.datagrams {
 		return
 	}
 	if s.callers == nil {
-		s.callers, s.source = map[netip.AddrPort]caller{}, s.w.env.Stream("booth of "+s.entry.Addr)
+		s.callers, s.source = map[netip.AddrPort]caller{}, s.w.env.Stream("booth of "+s.entry.Addr) // Each seed depends on this name.
 	}
-	s.booth = booth.New(booth.Config{
+	s.udpServer = udpserver.New(udpserver.Config{
 		Random: s.source, Send: s.transmit, Admits: func(*datagram.Pass) bool { return true }, Quota: s.welcome().Quota,
 		NearCap:   func() bool { return s.nearCap },
 		Connected: func(channel wire.Name) bool { return s.connections(channel) > 0 },
 		Leases:    1000, AddrDatagramRate: 4000, AddrByteRate: 16 << 20,
 	}, s.w.env.Time())
-	s.booth.SetKeys(map[datagram.Day]datagram.Key{0: datagram.Key(s.key)}, 0)
+	s.udpServer.SetKeys(map[datagram.Day]datagram.Key{0: datagram.Key(s.key)}, 0)
 }
 
 func (s *server) connections(channel wire.Name) (n int) {
@@ -175,21 +175,21 @@ func (s *server) connections(channel wire.Name) (n int) {
 
 // alone is for c's Welcome.
 func (s *server) alone(c *conn) bool {
-	if s.booth == nil {
+	if s.udpServer == nil {
 		return false
 	}
-	s.booth.Tick(s.w.env.Time())
-	return s.connections(c.path.Channel) == 1 && s.booth.OnlyLease(booth.Member{Channel: c.path.Channel})
+	s.udpServer.Tick(s.w.env.Time())
+	return s.connections(c.path.Channel) == 1 && s.udpServer.OnlyLease(udpserver.Member{Channel: c.path.Channel})
 }
 
 func (s *server) issue(c *conn) *datagram.Ticket {
 	t := new(datagram.Ticket)
 	datagram.Fill(s.source, t.Secret[:])
-	copy(t.Sealed[:], s.booth.Issue(s.w.env.Time(), t.Secret, c.path.Channel, [8]byte{}, c.device.address()))
+	copy(t.Sealed[:], s.udpServer.Issue(s.w.env.Time(), t.Secret, c.path.Channel, [8]byte{}, c.device.address()))
 	return t
 }
 
-func (s *server) transmit(to booth.Addr, b []byte) {
+func (s *server) transmit(to udpserver.Addr, b []byte) {
 	c, b := s.callers[to.Remote], bytes.Clone(b)
 	if c.flow != nil {
 		c.flow.passBack(b)
@@ -207,8 +207,8 @@ func (s *server) transmit(to booth.Addr, b []byte) {
 }
 
 func (s *server) take(from netip.AddrPort, b []byte) {
-	r := new(booth.Request)
-	if !s.booth.Take(s.w.env.Time(), booth.Addr{Remote: from}, b, r) {
+	r := new(udpserver.Request)
+	if !s.udpServer.Take(s.w.env.Time(), udpserver.Addr{Remote: from}, b, r) {
 		return
 	}
 	who := s.callers[from]
@@ -216,10 +216,10 @@ func (s *server) take(from netip.AddrPort, b []byte) {
 	c := s.member(who, r.Member)
 	switch r.Message.(type) {
 	case *wire.Ping:
-		s.booth.Answer(r, &wire.Pong{})
+		s.udpServer.Answer(r, &wire.Pong{})
 		return
 	case *wire.Packet:
-		s.booth.Answer(r, &wire.Pong{})
+		s.udpServer.Answer(r, &wire.Pong{})
 	default:
 		s.w.env.Stats["requests by datagram"]++
 	}
@@ -230,15 +230,15 @@ func (s *server) take(from netip.AddrPort, b []byte) {
 
 // leaseEnd makes a conn stand for the holder of a ticket, so that the server treats him as any other, and lies to him too.
 type leaseEnd struct {
-	booth.Member
-	serving *booth.Request
+	udpserver.Member
+	serving *udpserver.Request
 }
 
-func (s *server) member(who caller, m booth.Member) (member *conn) {
+func (s *server) member(who caller, m udpserver.Member) (member *conn) {
 	for _, c := range slices.Clone(s.conns) {
 		if c.lease != nil && c.lease.Member == m {
 			member = c
-		} else if c.lease != nil && !s.booth.Holds(c.lease.Member) {
+		} else if c.lease != nil && !s.udpServer.Holds(c.lease.Member) {
 			s.release(c)
 		}
 	}
@@ -254,23 +254,23 @@ func (c *conn) later(m wire.Message) func() {
 	if c.lease == nil {
 		return func() { c.deliver(m) }
 	}
-	s, request, serves := c.route.server, c.lease.serving, c.route.server.booth
+	s, request, serves := c.route.server, c.lease.serving, c.route.server.udpServer
 	return func() {
 		switch {
-		case s.booth != serves:
+		case s.udpServer != serves:
 		case request != nil && !request.Answered:
-			s.booth.Answer(request, liar.InBatch(s.key, m))
+			s.udpServer.Answer(request, liar.InBatch(s.key, m))
 		default:
-			s.booth.Tell(s.w.env.Time(), c.lease.Member, m)
+			s.udpServer.Tell(s.w.env.Time(), c.lease.Member, m)
 			s.tickSoon()
 		}
 	}
 }
 
-// tickSoon wakes the booth for its repeats, but not for sweeps alone.
+// tickSoon wakes the UDP server for its repeats, but not for sweeps alone.
 func (s *server) tickSoon() {
-	s.booth.Tick(s.w.env.Time())
-	due := s.booth.Due()
+	s.udpServer.Tick(s.w.env.Time())
+	due := s.udpServer.Due()
 	if wait := due.Sub(s.w.env.Time()); wait < 2*time.Second && !due.Equal(s.tickAt) {
 		s.tickAt = due
 		s.w.env.After(wait, s.tickSoon)

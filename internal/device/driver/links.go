@@ -7,7 +7,7 @@ import (
 	"keystead.example/keystead/internal/host/direct"
 	"keystead.example/keystead/internal/host/paths"
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/sync/courier"
+	"keystead.example/keystead/internal/sync/delivery"
 )
 
 // Links is what a device asks of the network, from going online until it goes offline. What arrives comes
@@ -18,7 +18,7 @@ type Links interface {
 	Received(wire.Path) int64
 
 	// Which paths to keep open.
-	Keep([]courier.Want)
+	Keep([]delivery.Want)
 	Want([]wire.Path)
 	Hurry(deadline time.Time) (done func())
 	NetworkChanged()

@@ -10,7 +10,7 @@ import (
 	"keystead.example/keystead/internal/host/transport"
 	"keystead.example/keystead/internal/parallel"
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/sync/courier"
+	"keystead.example/keystead/internal/sync/delivery"
 )
 
 // dial returns a session if Opening was due, even with an error.
@@ -20,8 +20,8 @@ func (r *route) dial(ctx context.Context) (*session, error) {
 	defer cancel()
 	m.mu.Lock()
 	r.dialled, r.abandon = time.Now(), cancel
-	dialer := transport.Dialer{Dial: m.config.Dial, Chosen: m.config.Proxy, Pace: r.connect, Failures: r.retry.failures, Patient: r.served, AsksTicket: m.courier.WantsTicket(r.path)}
-	dialer.CanWait = m.courier.Dialling(r.path)
+	dialer := transport.Dialer{Dial: m.config.Dial, Chosen: m.config.Proxy, Pace: r.connect, Failures: r.retry.failures, Patient: r.served, AsksTicket: m.delivery.WantsTicket(r.path)}
+	dialer.CanWait = m.delivery.Dialling(r.path)
 	server := m.wayTo(r.path)
 	m.mu.Unlock()
 
@@ -59,7 +59,7 @@ func (r *route) open(ctx context.Context, dialer transport.Dialer, server wire.S
 	select {
 	case <-done:
 	case <-late.C:
-		r.report(func(c *courier.Courier, l *line) {
+		r.report(func(c *delivery.Client, l *line) {
 			l.err = &transport.Error{Stage: transport.StageTLS, Err: errLate}
 			c.Late(r.path)
 		})
@@ -94,13 +94,13 @@ func (r *route) connect(ctx context.Context, dial func(context.Context) (net.Con
 	return conn, err
 }
 
-// stillNeeded holds a handshake back for as long as the courier hopes to do without it.
+// stillNeeded holds a handshake back for as long as the delivery client hopes to do without it.
 func (r *route) stillNeeded(ctx context.Context, took time.Duration) bool {
 	var wait time.Duration
 	m := r.m
 	m.mu.Lock()
 	if m.routes[r.path] == r {
-		wait = m.courier.Reached(r.path, took)
+		wait = m.delivery.Reached(r.path, took)
 	}
 	m.mu.Unlock()
 	if wait == 0 {
@@ -119,7 +119,7 @@ func (r *route) stillNeeded(ctx context.Context, took time.Duration) bool {
 func (r *route) join(ctx context.Context, s *session) error {
 	s.outbox.Gather(func() {
 		s.send(transport.Hello(r.path.Server, r.path.Channel))
-		r.report(func(c *courier.Courier, _ *line) {
+		r.report(func(c *delivery.Client, _ *line) {
 			r.opening = s
 			c.Opened(r.path, s.conn.RTT)
 		})

@@ -5,29 +5,29 @@ import (
 
 	"keystead.example/keystead/internal/host/transport"
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/sync/courier"
+	"keystead.example/keystead/internal/sync/delivery"
 )
 
 // maxTunnels is how many relays one dial may ask.
 const maxTunnels = 4
 
-func hasGateway(wants []courier.Want) bool {
-	return slices.ContainsFunc(wants, func(w courier.Want) bool { return w.Use == courier.Gateway })
+func hasGateway(wants []delivery.Want) bool {
+	return slices.ContainsFunc(wants, func(w delivery.Want) bool { return w.Use == delivery.Gateway })
 }
 
 // narrow says how each path can be reached from here. A ticket is of use only where datagrams pass, or a gateway takes them on. It needs m.mu.
-func (m *Manager) narrow(wants []courier.Want) {
+func (m *Manager) narrow(wants []delivery.Want) {
 	forwards := m.config.Tickets != nil && hasGateway(wants)
 	m.tunnelsBy = nil
 	for i := range wants {
 		w := &wants[i]
 		// Only a pairing asks for Plain. Its code does not say which relays are gateways.
-		if s := w.Path.Server; w.Use >= courier.Plain && w.Path.Role == wire.Relay && s.HasWebSocket() && !slices.Contains(m.tunnelsBy, s) && len(m.tunnelsBy) < maxTunnels {
+		if s := w.Path.Server; w.Use >= delivery.Plain && w.Path.Role == wire.Relay && s.HasWebSocket() && !slices.Contains(m.tunnelsBy, s) && len(m.tunnelsBy) < maxTunnels {
 			m.tunnelsBy = append(m.tunnelsBy, s)
 		}
 		plain, _ := w.Path.Server.Addrs()
-		if w.NoUDP = !m.takesDatagrams(w.Path.Server); w.NoUDP && w.Use != courier.Gateway && (!forwards || plain == nil) {
-			w.Use = courier.Plain
+		if w.NoUDP = !m.takesDatagrams(w.Path.Server); w.NoUDP && w.Use != delivery.Gateway && (!forwards || plain == nil) {
+			w.Use = delivery.Plain
 		}
 	}
 }

@@ -25,9 +25,9 @@ const (
 	pingEvery = 20 * time.Minute
 )
 
-// followBeat follows the courier's Flush. It needs m.mu.
+// followBeat follows the delivery client's Flush. It needs m.mu.
 func (m *Manager) followBeat() {
-	if m.courier.TakeBeat() {
+	if m.delivery.TakeBeat() {
 		m.heartbeat.Reset(behindAsks)
 	}
 }
@@ -39,7 +39,7 @@ func (m *Manager) beat() {
 	if m.closed {
 		return
 	}
-	if wait, beats := m.courier.NextBeat(); beats && heartbeat+wait <= callGap {
+	if wait, beats := m.delivery.NextBeat(); beats && heartbeat+wait <= callGap {
 		m.heartbeat.Reset(wait + behindAsks)
 		return
 	}
@@ -78,7 +78,7 @@ func (m *Manager) beat() {
 // be at this end: a NAT that forgot one mapping has often forgotten them all.
 // It needs m.mu.
 func (m *Manager) suspectAll() {
-	m.courier.Suspect()
+	m.delivery.Suspect()
 	for _, r := range m.routes {
 		if s := r.session; s != nil && time.Since(s.lastHeard()) > pingAfter {
 			s.probe()
@@ -97,6 +97,6 @@ func (m *Manager) outageEnded(first wire.Path) {
 			r.redial(AfterOutage)
 		}
 	}
-	m.courier.Suspect()
+	m.delivery.Suspect()
 	m.step(nil)
 }

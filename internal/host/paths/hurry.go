@@ -20,7 +20,7 @@ const (
 )
 
 // Hurry tries every path that is down at once, whatever its back-off and whatever wait its server has asked for.
-// Until done is called it has the effect of Courier.Hurry. A Close that follows closely ends by the deadline too.
+// Until done is called it has the effect of delivery.Client.Hurry. A Close that follows closely ends by the deadline too.
 func (m *Manager) Hurry(deadline time.Time) (done func()) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -30,7 +30,7 @@ func (m *Manager) Hurry(deadline time.Time) (done func()) {
 			r.redialNow()
 		}
 	}
-	end := m.courier.Hurry()
+	end := m.delivery.Hurry()
 	m.step(nil)
 	return func() {
 		m.mu.Lock()

@@ -3,7 +3,7 @@ package paths
 import (
 	"keystead.example/keystead/internal/host/direct"
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/sync/courier"
+	"keystead.example/keystead/internal/sync/delivery"
 )
 
 // lending is the paths by which package direct swaps addresses: the relays, or while there is none, a mailbox's channel.
@@ -11,7 +11,7 @@ type lending struct {
 	viaMailbox *direct.Relay
 
 	// Guarded by Manager.mu.
-	wants       []courier.Want // by rank
+	wants       []delivery.Want // by rank
 	relaysLent  int
 	mailboxLent bool
 }
@@ -19,7 +19,7 @@ type lending struct {
 // lend gives hole punching a relay's connection while peers listen there. Its offers would make those with a lease dial. It needs m.mu.
 func (m *Manager) lend(l *line) {
 	var relay *direct.Relay
-	if r := m.routes[l.Path]; r != nil && r.session != nil && l.Path.Role == wire.Relay && l.Use != courier.Watch && l.Use != courier.Gateway {
+	if r := m.routes[l.Path]; r != nil && r.session != nil && l.Path.Role == wire.Relay && l.Use != delivery.Watch && l.Use != delivery.Gateway {
 		relay = r.relay
 	}
 	if relay == l.lent {
@@ -52,7 +52,7 @@ func (m *Manager) lendMailbox(needed bool) {
 // firstMailbox returns the first that is up, or nil. One that takes no datagrams may be behind a proxy, which no link must go round. It needs m.mu.
 func (m *Manager) firstMailbox() *line {
 	for _, w := range m.wants {
-		if l := m.lines[w.Path]; w.Path.Role == wire.Mailbox && w.Use != courier.Plain && !w.NoUDP && l.up {
+		if l := m.lines[w.Path]; w.Path.Role == wire.Mailbox && w.Use != delivery.Plain && !w.NoUDP && l.up {
 			return l
 		}
 	}
@@ -64,7 +64,7 @@ func (m *Manager) signalByMailbox(message wire.Message) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if signal, ok := message.(*wire.Packet); ok && m.firstMailbox() != nil {
-		m.courier.Send(m.firstMailbox().Path, &wire.Packet{Data: signal.Data})
+		m.delivery.Send(m.firstMailbox().Path, &wire.Packet{Data: signal.Data})
 		m.step(nil)
 	}
 }

@@ -8,13 +8,13 @@ import (
 	"keystead.example/keystead/internal/host/direct"
 	"keystead.example/keystead/internal/parallel"
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/sync/courier"
+	"keystead.example/keystead/internal/sync/delivery"
 )
 
 // line is one server path: its connection and its UDP socket, while it has them, and its events. All is guarded by Manager.mu.
-// The courier decides which of the two is used.
+// The delivery client decides which of the two is used.
 type line struct {
-	courier.Want
+	delivery.Want
 	wanted  bool // or else it has only events left
 	socket  *udpSocket
 	lent    *direct.Relay
@@ -31,20 +31,20 @@ type line struct {
 	downs      int // among events. Until those are handled, what is sent is meant for a path that has gone.
 }
 
-// event is what the courier has for the device. refused is as in Event.
+// event is what the delivery client has for the device. refused is as in Event.
 type event struct {
-	courier.Action
+	delivery.Action
 	refused bool
 }
 
 // Keep sets the server paths to keep open.
-func (m *Manager) Keep(wants []courier.Want) {
+func (m *Manager) Keep(wants []delivery.Want) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.closed {
 		return
 	}
-	wants = slices.DeleteFunc(slices.Clone(wants), func(w courier.Want) bool { return w.Path.Role == wire.Direct })
+	wants = slices.DeleteFunc(slices.Clone(wants), func(w delivery.Want) bool { return w.Path.Role == wire.Direct })
 	for _, l := range m.lines {
 		l.wanted = false
 	}
@@ -56,7 +56,7 @@ func (m *Manager) Keep(wants []courier.Want) {
 		m.lend(l)
 	}
 	m.wants = wants
-	m.courier.Want(wants)
+	m.delivery.Want(wants)
 	m.step(nil)
 	for _, l := range m.lines {
 		if !l.wanted {
@@ -73,21 +73,21 @@ func (m *Manager) forgetIfDone(l *line) {
 	}
 }
 
-// step does what the courier asks. The caller delivers the events of own, if it is not nil. It needs m.mu.
+// step does what the delivery client asks. The caller delivers the events of own, if it is not nil. It needs m.mu.
 func (m *Manager) step(own *line) {
 	if m.closed {
 		return
 	}
-	actions, wake := m.courier.Flush()
+	actions, wake := m.delivery.Flush()
 	for _, a := range actions {
 		l := m.lines[a.Path]
 		l.transfer.note(a)
-		if a.Verb < courier.Opening {
+		if a.Verb < delivery.Opening {
 			m.act(l, a)
 			continue
 		}
 		m.note(l, a)
-		if l.events = append(l.events, event{a, a.Verb == courier.Down && isRefusal(l.err)}); l != own && !l.delivering {
+		if l.events = append(l.events, event{a, a.Verb == delivery.Down && isRefusal(l.err)}); l != own && !l.delivering {
 			l.delivering = true
 			m.wg.Go(func() {
 				parallel.GrowStack()
@@ -111,23 +111,23 @@ func (m *Manager) wake() {
 	m.step(nil)
 }
 
-func (m *Manager) act(l *line, a courier.Action) {
+func (m *Manager) act(l *line, a delivery.Action) {
 	r := m.routes[l.Path]
 	switch a.Verb {
-	case courier.Transmit:
+	case delivery.Transmit:
 		m.transmit(l, a.Datagram)
-	case courier.Connect:
+	case delivery.Connect:
 		m.routes[l.Path] = m.startRoute(l.Path)
-	case courier.Hangup:
+	case delivery.Hangup:
 		delete(m.routes, l.Path)
 		m.leaving[l.Path] = r
 		r.leave()
 		m.lend(l)
-	case courier.Write:
+	case delivery.Write:
 		if s := cmp.Or(r.session, r.opening); s != nil {
 			s.send(a.Message)
 		}
-	case courier.Break:
+	case delivery.Break:
 		if s := cmp.Or(r.session, r.opening); s != nil {
 			s.fail(errDropped)
 		}
@@ -135,14 +135,14 @@ func (m *Manager) act(l *line, a courier.Action) {
 }
 
 // note keeps track of how a path is doing, and logs each change.
-func (m *Manager) note(l *line, a courier.Action) {
+func (m *Manager) note(l *line, a delivery.Action) {
 	role, addr := l.Path.Role, l.Path.Server.Addr
 	switch a.Verb {
-	case courier.Up:
+	case delivery.Up:
 		m.log.Debug("path up", "role", role.String(), "addr", addr)
 		l.endsOutage = m.roleFailed(role) && !m.roleUp(role)
 		l.up, l.err = true, nil
-	case courier.Down:
+	case delivery.Down:
 		if l.downs++; l.wanted {
 			l.err = cmp.Or(l.err, errDropped)
 		}
@@ -163,18 +163,18 @@ func (m *Manager) deliver(l *line) {
 		m.mu.Unlock()
 		if signal := m.signalIn(a.Message); signal != nil {
 			m.direct.Signal(m.viaMailbox, signal)
-		} else if a.Verb != courier.Opening {
+		} else if a.Verb != delivery.Opening {
 			m.handle(Event{
-				Path: a.Path, Message: a.Message, Leased: a.Leased, Deafened: a.Verb == courier.Deafened, Refused: a.refused,
-				Up: a.Verb == courier.Up, Down: a.Verb == courier.Down, Moved: a.Verb == courier.Moved, Missed: a.Verb == courier.Missed,
+				Path: a.Path, Message: a.Message, Leased: a.Leased, Deafened: a.Verb == delivery.Deafened, Refused: a.refused,
+				Up: a.Verb == delivery.Up, Down: a.Verb == delivery.Down, Moved: a.Verb == delivery.Moved, Missed: a.Verb == delivery.Missed,
 			})
 		} else if m.config.Opening != nil && m.ctx.Err() == nil {
 			m.config.Opening(a.Path, a.Trip, a.Leased)
 		}
 		m.mu.Lock()
-		if a.Verb == courier.Down {
+		if a.Verb == delivery.Down {
 			l.downs--
-		} else if a.Verb == courier.Up && l.endsOutage {
+		} else if a.Verb == delivery.Up && l.endsOutage {
 			m.outageEnded(l.Path) // only now, since the device has just given up most of its spare servers
 		}
 	}
@@ -183,9 +183,9 @@ func (m *Manager) deliver(l *line) {
 	m.changed.Broadcast()
 }
 
-// report tells the courier of a route's connection, unless that has been given up. It returns once
+// report tells the delivery client of a route's connection, unless that has been given up. It returns once
 // the events have been handled, so that a server cannot send faster than the device works.
-func (r *route) report(tell func(*courier.Courier, *line)) {
+func (r *route) report(tell func(*delivery.Client, *line)) {
 	m := r.m
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -193,7 +193,7 @@ func (r *route) report(tell func(*courier.Courier, *line)) {
 		return
 	}
 	l := m.lines[r.path]
-	tell(m.courier, l)
+	tell(m.delivery, l)
 	if m.step(l); !l.delivering {
 		l.delivering = true
 		m.deliver(l)
@@ -215,7 +215,7 @@ func (m *Manager) roleUp(role wire.Role) bool {
 
 func (m *Manager) anyLine(pass func(*line) bool) bool {
 	for _, l := range m.lines {
-		if l.Use != courier.Gateway && pass(l) {
+		if l.Use != delivery.Gateway && pass(l) {
 			return true
 		}
 	}

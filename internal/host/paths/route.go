@@ -10,10 +10,10 @@ import (
 
 	"keystead.example/keystead/internal/host/direct"
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/sync/courier"
+	"keystead.example/keystead/internal/sync/delivery"
 )
 
-// route keeps one server path connected, for as long as the courier wants that. One goroutine dials and reads.
+// route keeps one server path connected, for as long as the delivery client wants that. One goroutine dials and reads.
 type route struct {
 	m      *Manager
 	path   wire.Path
@@ -95,7 +95,7 @@ func (r *route) run(ctx context.Context) {
 			return
 		}
 		delay := r.failed(err)
-		r.report(func(c *courier.Courier, _ *line) { c.Closed(r.path) })
+		r.report(func(c *delivery.Client, _ *line) { c.Closed(r.path) })
 		if s != nil {
 			s.reported.Store(true)
 		}
@@ -119,7 +119,7 @@ func (r *route) serve(ctx context.Context, s *session) error {
 	}
 	r.keepOpen(s)
 	ticket := s.conn.Ticket(r.path.Channel)
-	r.report(func(c *courier.Courier, l *line) {
+	r.report(func(c *delivery.Client, l *line) {
 		r.relay = relay
 		m.lend(l)
 		var addr netip.AddrPort
@@ -134,7 +134,7 @@ func (r *route) serve(ctx context.Context, s *session) error {
 		if signal := m.signalIn(message); signal != nil && r.path.Role == wire.Relay {
 			m.direct.Signal(relay, signal)
 		} else {
-			r.report(func(c *courier.Courier, _ *line) { c.Read(r.path, message) })
+			r.report(func(c *delivery.Client, _ *line) { c.Read(r.path, message) })
 		}
 	})
 }

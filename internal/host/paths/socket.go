@@ -84,7 +84,7 @@ func (m *Manager) write(l *line, s *udpSocket, b []byte) {
 	}
 }
 
-// read gives the courier a socket's datagrams, until it fails or is closed.
+// read gives the delivery client a socket's datagrams, until it fails or is closed.
 func (m *Manager) read(l *line, s *udpSocket, conn net.Conn) {
 	m.mu.Lock()
 	s.conn, s.opened = conn, time.Now()
@@ -104,14 +104,14 @@ func (m *Manager) read(l *line, s *udpSocket, conn net.Conn) {
 		}
 		m.carried.Add(int64(n))
 		m.mu.Lock()
-		if l.socket == s && len(l.events) < maxUnhandled && m.courier.Take(l.Path, b[:n]) {
+		if l.socket == s && len(l.events) < maxUnhandled && m.delivery.Take(l.Path, b[:n]) {
 			m.step(nil)
 		}
 		m.mu.Unlock()
 	}
 }
 
-// socketFailed tells the courier. If the socket has ended, as after the system has taken back a suspended app's, the next datagram opens another.
+// socketFailed tells the delivery client. If the socket has ended, as after the system has taken back a suspended app's, the next datagram opens another.
 func (m *Manager) socketFailed(l *line, s *udpSocket, ended bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -119,7 +119,7 @@ func (m *Manager) socketFailed(l *line, s *udpSocket, ended bool) {
 		if ended {
 			l.closeSocket()
 		}
-		m.courier.Unreachable(l.Path)
+		m.delivery.Unreachable(l.Path)
 		m.step(nil)
 	}
 }

@@ -11,7 +11,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/sync/courier"
+	"keystead.example/keystead/internal/sync/delivery"
 )
 
 type fixedTickets []byte
@@ -47,8 +47,8 @@ func socketsInAnOutage(t *testing.T, refused bool, d time.Duration) int64 {
 	var sockets, tries atomic.Int64
 	synctest.Test(t, func(t *testing.T) {
 		path := wire.Path{Role: wire.Mailbox, Server: wire.Server{Addr: "127.0.0.1:1"}}
-		var passes courier.Passes
-		passes.Put(path, &courier.Pass{RenewAt: time.Now().Add(time.Hour).Unix()})
+		var passes delivery.Passes
+		passes.Put(path, &delivery.Pass{RenewAt: time.Now().Add(time.Hour).Unix()})
 		m := New(Config{
 			NoDiscovery: true, NoPunching: true, Handle: func(Event) {}, Tickets: fixedTickets(format.Encode(passes.All)),
 			Dial: func(context.Context, string, string) (net.Conn, error) { return nil, syscall.ENETUNREACH },
@@ -58,7 +58,7 @@ func socketsInAnOutage(t *testing.T, refused bool, d time.Duration) int64 {
 			},
 		})
 		defer m.Close()
-		m.Keep([]courier.Want{{Path: path}})
+		m.Keep([]delivery.Want{{Path: path}})
 		if time.Sleep(d); tries.Load() < 5 || m.Info()[0].Err == nil {
 			t.Errorf("after %d tries: %+v", tries.Load(), m.Info())
 		}

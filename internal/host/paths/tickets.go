@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/sync/courier"
+	"keystead.example/keystead/internal/sync/delivery"
 )
 
 // Tickets change with every answer. They are saved once a wake's first answers are in, and then at most every saveEvery.
@@ -16,11 +16,11 @@ type TicketStore interface {
 	Save([]byte)
 }
 
-func loadPasses(store TicketStore) *courier.Passes {
-	passes := new(courier.Passes)
-	var all []courier.Pass
+func loadPasses(store TicketStore) *delivery.Passes {
+	passes := new(delivery.Passes)
+	var all []delivery.Pass
 	if store != nil && format.Decode(store.Load(), &all) == nil {
-		for i := range min(len(all), courier.MaxPasses) {
+		for i := range min(len(all), delivery.MaxPasses) {
 			passes.All = append(passes.All, &all[i])
 		}
 	}
@@ -32,7 +32,7 @@ func (m *Manager) ForgetTickets(store TicketStore) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.tickets = store
-	m.courier.Forget()
+	m.delivery.Forget()
 	m.step(nil)
 }
 

@@ -7,7 +7,7 @@ import (
 
 	"keystead.example/keystead/internal/host/transport"
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/sync/courier"
+	"keystead.example/keystead/internal/sync/delivery"
 )
 
 var errNotMailbox = errors.New("this server is a relay, but the server list has it as a mailbox")
@@ -99,14 +99,14 @@ type transfer struct {
 	stalledAt time.Time // when the path last went down meanwhile
 }
 
-func (t *transfer) note(a courier.Action) {
+func (t *transfer) note(a delivery.Action) {
 	switch a.Message.(type) {
 	case *wire.FetchRange, *wire.Upload:
 		t.awaited = true
 	case *wire.Range, *wire.Uploaded, *wire.Refusal:
 		t.awaited = false
 	}
-	if a.Verb == courier.Down && t.awaited {
+	if a.Verb == delivery.Down && t.awaited {
 		*t = transfer{stalledAt: time.Now()}
 	}
 }

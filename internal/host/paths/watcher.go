@@ -14,7 +14,7 @@ import (
 
 	"keystead.example/keystead/internal/host/sleep"
 	"keystead.example/keystead/internal/host/transport"
-	"keystead.example/keystead/internal/sync/courier"
+	"keystead.example/keystead/internal/sync/delivery"
 )
 
 // This file notices sleep and changed addresses, without sending anything, and mends the paths.
@@ -50,7 +50,7 @@ type watcher struct {
 }
 
 // startWatching returns the network that the machine is on.
-func (m *Manager) startWatching() courier.Network {
+func (m *Manager) startWatching() delivery.Network {
 	m.prompt = make(chan struct{}, 1)
 	if m.config.LocalAddrs == nil {
 		m.config.LocalAddrs = transport.LocalAddrs
@@ -158,7 +158,7 @@ func (m *Manager) concerns(c change) bool {
 
 // mendPaths follows a change, and returns the connections that it has ended. After a move the owner may be
 // waiting, so nothing is put off or waited for long. It needs m.mu.
-func (m *Manager) mendPaths(c change, moved bool, network courier.Network) (cut Connections) {
+func (m *Manager) mendPaths(c change, moved bool, network delivery.Network) (cut Connections) {
 	within := AfterNetworkChange
 	if moved {
 		within = 0
@@ -183,20 +183,20 @@ func (m *Manager) mendPaths(c change, moved bool, network courier.Network) (cut 
 	for _, l := range m.lines {
 		l.closeSocket() // It is bound to the source address that it began with.
 	}
-	m.courier.NetworkChanged(network)
+	m.delivery.NetworkChanged(network)
 	m.step(nil)
 	return cut
 }
 
 // networkOf names a network by the machine's addresses on it. It leaves out the part of IPv6's that changes daily.
-func networkOf(addrs []netip.Addr) courier.Network {
+func networkOf(addrs []netip.Addr) delivery.Network {
 	var lasting []string
 	for _, addr := range addrs {
 		if b := addr.AsSlice(); addr.IsGlobalUnicast() {
 			lasting = append(lasting, string(b[:min(len(b), 8)]))
 		}
 	}
-	return courier.Network(crc32.ChecksumIEEE([]byte(strings.Join(slices.Compact(lasting), ""))))
+	return delivery.Network(crc32.ChecksumIEEE([]byte(strings.Join(slices.Compact(lasting), ""))))
 }
 
 type look struct {

@@ -48,9 +48,9 @@ type Letter struct {
 	PartKey  *[32]byte `cbor:"17,keyasint,omitempty"`
 	Complete bool      `cbor:"18,keyasint,omitempty"`
 	// Until is when the first of its pages expires, by the sender's clock. Without Complete it is there only while the
-	// sender adds to a backlog that was complete. Keeper names a peer whose deposit has the pages that this one leaves out.
-	Until  int64     `cbor:"85,keyasint,omitempty"`
-	Keeper *DeviceID `cbor:"86,keyasint,omitempty"`
+	// sender adds to a backlog that was complete. Supplier names a peer whose deposit has the pages that this one leaves out.
+	Until    int64     `cbor:"85,keyasint,omitempty"`
+	Supplier *DeviceID `cbor:"86,keyasint,omitempty"`
 	// EarlierParts has the keys of those parts that PartKey does not open.
 	EarlierParts EarlierParts `cbor:"84,keyasint,omitempty"`
 	Range        *Range       `cbor:"19,keyasint,omitempty"`

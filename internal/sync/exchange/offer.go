@@ -28,8 +28,8 @@ type Deposit struct {
 	Slot     wire.SlotID
 	Stated   *format.SignedStatement
 	Complete bool
-	until    int64 // and keeper are as in its letter
-	keeper   *format.DeviceID
+	until    int64 // and supplier are as in its letter
+	supplier *format.DeviceID
 	madeAt   int64 // by its writer's clock, or when it was read if that is earlier
 	key      crypt.Secret
 	earlier  map[format.Digest]crypt.Secret // the keys of the items that have another
@@ -56,7 +56,7 @@ func (x *Exchange) newDeposit(m *replica.Mail, slot wire.SlotID, earlier *Offer)
 // offerIn returns the offer in the letter of a head.
 func offerIn(letter *format.Letter, s *format.SignedStatement) *Offer {
 	o := NewOffer(&replica.Mail{Letter: letter})
-	o.Deposit = &Deposit{Stated: s, Complete: letter.Complete, until: letter.Until, keeper: letter.Keeper, earlier: map[format.Digest]crypt.Secret{}}
+	o.Deposit = &Deposit{Stated: s, Complete: letter.Complete, until: letter.Until, supplier: letter.Supplier, earlier: map[format.Digest]crypt.Secret{}}
 	if letter.PartKey != nil {
 		o.key = *letter.PartKey
 	}

@@ -33,7 +33,7 @@ type Plan struct {
 	Cut bool
 	// Own lists the pages that have revisions of this device's, also those that did not fit.
 	Own []*Part
-	// kept lists the pages that are left to the mailbox's keeper.
+	// kept lists the pages that are left to the mailbox's supplier.
 	kept []*Part
 
 	demand    *demand // nil if nobody lacks anything

@@ -104,8 +104,8 @@ func (b *Mailbox) NoteWhole(w Write) {
 		return
 	}
 	memory.Whole.Pos, memory.Whole.Until = r.Position(), b.lastsUntil(Write{Plan: w.Plan})
-	if memory.Keeper != nil && !w.Plan.HasKeeper() && len(w.Due) > 0 {
-		memory.Keeper.Since = r.Now()
+	if memory.Supplier != nil && !w.Plan.HasSupplier() && len(w.Due) > 0 {
+		memory.Supplier.Since = r.Now()
 	}
 	if b.isCovered() && len(b.lacked(pagesOf(w.Plan.Parts))) > 0 {
 		memory.Whole.Until = min(memory.Whole.Until, memory.CoveredUntil)
@@ -126,6 +126,6 @@ func (b *Mailbox) NoteWhole(w Write) {
 func (b *Mailbox) hasPages(w Write) bool {
 	uncovered := func(p *replica.Peer) bool { return !b.Covers(p) }
 	lacksOwn := slices.ContainsFunc(w.Plan.Own, func(p *Part) bool { return !b.Holds(p) && slices.ContainsFunc(p.For, uncovered) })
-	unconfirmed := w.Plan.HasKeeper() && !b.isConfirmed() && !b.isCovered()
+	unconfirmed := w.Plan.HasSupplier() && !b.isConfirmed() && !b.isCovered()
 	return !lacksOwn && !unconfirmed && len(b.lacked(pagesOf(w.Due))) == 0
 }

@@ -33,11 +33,11 @@ type ownHead struct {
 // supersede them. The next read then asks for this device's own head.
 func (b *Mailbox) MustSeeHead(w Write) bool {
 	bringsAll := b.x.replica.Self().Paired() && len(b.absent(w)) == 0
-	if b.sawHead || bringsAll && !w.Plan.HasKeeper() {
+	if b.sawHead || bringsAll && !w.Plan.HasSupplier() {
 		return false
 	}
 	unknown := maps.Clone(b.held)
-	maps.DeleteFunc(unknown, func(id wire.PartID, _ int) bool { return bringsAll && !b.outlastsKeeper(id, w.Plan) })
+	maps.DeleteFunc(unknown, func(id wire.PartID, _ int) bool { return bringsAll && !b.outlastsSupplier(id, w.Plan) })
 	for _, p := range w.Plan.Parts {
 		delete(unknown, b.partID(p))
 	}
@@ -101,7 +101,7 @@ func (b *Mailbox) superseded(w Write) (kept []*leftPart) {
 		}
 		supersedes := func(p *Part) bool { return p.supersedes(o) }
 		awaited := !b.x.replica.Self().Paired() || slices.ContainsFunc(absent, supersedes)
-		if (awaited || b.outlastsKeeper(partID(o.key, o.ID), w.Plan) && slices.ContainsFunc(w.Plan.kept, supersedes)) && b.stillHolds(o) {
+		if (awaited || b.outlastsSupplier(partID(o.key, o.ID), w.Plan) && slices.ContainsFunc(w.Plan.kept, supersedes)) && b.stillHolds(o) {
 			kept = append(kept, o)
 		}
 	}

@@ -50,11 +50,11 @@ type Box struct {
 	// Covered is the position up to which, as of CoveredAt, a peer's deposit here held all that others lack.
 	Covered   uint64 `cbor:"7,keyasint,omitempty"`
 	CoveredAt int64  `cbor:"8,keyasint,omitempty"`
-	// CoveredUntil is when the first of its pages expires. CoveredBy is the keeper on which it rests, if any.
+	// CoveredUntil is when the first of its pages expires. CoveredBy is the supplier on which it rests, if any.
 	CoveredUntil int64            `cbor:"830,keyasint,omitempty"`
 	CoveredBy    *format.DeviceID `cbor:"831,keyasint,omitempty"`
-	// Keeper is nil unless the mailbox has shown a peer's deposit of a backlog.
-	Keeper *Keeper `cbor:"832,keyasint,omitempty"`
+	// Supplier is nil unless the mailbox has shown a peer's deposit of a backlog.
+	Supplier *Supplier `cbor:"832,keyasint,omitempty"`
 	// KeptUntil is zero unless this device keeps a backlog here itself, and has said so.
 	KeptUntil int64 `cbor:"833,keyasint,omitempty"`
 	// Dates has, for each of this device's parts as of DatedAt, a time no later than its upload.

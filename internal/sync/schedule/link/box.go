@@ -42,7 +42,7 @@ type Box struct {
 	Pending     []*exchange.Part // listed, and yet to be uploaded
 	Unannounced bool             // parts have been finished since the last check-in
 	Reoffered   bool             // a deposit that did not serve its reader has been offered again
-	ShowBy      time.Duration    // when the sizes of a keeper's parts are overdue
+	ShowBy      time.Duration    // when the sizes of a supplier's parts are overdue
 	InheritBy   time.Duration    // when a range of what another folder has left in its slot is overdue
 	TwinVersion uint64           // of the letter left here for a twin
 	Forwarded   format.Digest    // the acts that this device held when it last left the later lists here
