@@ -30,3 +30,10 @@ No value is lost in these, and none answers wrongly.
 
 **Tests.** `TestAFolderIsRecoveredWithoutItsSeal` is expected to fail. `TestAFolderThatIsRefusedForALostActStillGivesItsRecords` replaces a test that wanted such a folder to open.
 `TestNoOnePageCostsASoleDeviceItsSnapshot`, `TestASoleDeviceKeepsItsRecordsWithoutTheEntryOfItsBase` and `TestALostPieceOfASnapshotCostsOnlyItsRecords` hold the rest.
+
+## An attempt at the lost seal
+
+The salvage was made to drop a seal that has lost a chunk, as it strands a broken base, on a sole device and in a recovery. In the test's folder, which has no edit since its upgrade, `recover` then worked, and so did a save and a backup, with an alarm and a doubt. It listed none of the 12 records.
+
+**Not kept.** By a reading, it gives up the seal's sound chunks with the lost one. And the recovery's cut, which is for good, would name none of that device's edits of version 1, so they would not apply if a peer brought the seal back. To refuse loses nothing.
+A fix has to carry the sound chunks, as is done for a base, and a stored entry for that does not exist.

@@ -20,3 +20,6 @@ But by a reading, one whose sync is cut short, or that wrote first, leaves the s
 
 **Second reading.** A model that wrote none of this finds that it is not a limit, and has opened it again. The slots are the same bytes only in today's format. With admissions in a deposit, the thief of the test, who renews once, would be known, and a long chain could come in pages. Exit 7 is the safe side meanwhile.
 The test now also wishes for exit 0, and is expected to fail in that.
+
+**An attempt within today's format.** The thief's slot is always at an address from before his removal, so the doubt was dropped for such addresses. His deposit then failed no `sync`. But `TestAStrangerAtAnEarlierAddressIsWaitedForOnlyAWeek` failed: a device that was paired by one which had not heard of the removal writes there too, and `sync` no longer waited for its edit.
+That trades a false failure for a false success, and was not kept. Only admissions in the deposit tell the two apart, and that changes what a deposit holds.

@@ -21,3 +21,6 @@ State: open
 
 **Second reading.** A model that wrote none of this finds that it is not a limit, and has opened it again. The admissions look alike only until the removal, and the harm outlasts that. The table's last row is a fix that was not tried.
 The test now also wishes that the owner can pair, and is expected to fail in that. A fix will have to add the removal to it.
+
+**Why it stops at the format,** by a reading; nothing was built. The obvious step is not to count identities that are removed. But the bound is checked by each device that receives an admission, so one on an earlier release would refuse the owner's new device, and all that follows it.
+And the thief can have each identity write once. Its tip must then be among a checkpoint's parents, with its signature, and the checkpoint would not fit. So the table's last row is needed, and that is a new kind of checkpoint.

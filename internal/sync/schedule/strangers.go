@@ -61,6 +61,9 @@ func (dk *doorkeeper) takeChainPage(m peer.Delivery, live bool, answer func(enve
 	case moved && (m.Progress || s.mayDismiss(m)): // Any past member can make pages of admissions that are stored.
 		m.Link.StrangersAfter = 0 // Its sender's usual letters may now have enough of the chain.
 		answer(s.replica.Meeting.AskForChain(m.Key))
+	case m.Wasted > 0 && s.replica.Gate.RemovalsAgainst(m.Mail) != nil && (!live || dk.mayMeet(meeting{m.Link, m.Key, true})):
+		// Nothing in it counts, and only this page shows that a removed device paired its sender.
+		answer(s.replica.Meeting.DismissalOf(m.Mail))
 	case !live && m.Wasted == 0: // The page has been read again, so credentials may have taken the place of the request.
 		answer(s.replica.Meeting.AskForChain(m.Key))
 	}
