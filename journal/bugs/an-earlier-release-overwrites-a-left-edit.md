@@ -2,7 +2,7 @@
 
 State: open
 
-The case that was found is fixed. What stays, below, has no test.
+The case that was found is fixed. What stays is below.
 
 **Found by** a model tester, on the real programs.
 
@@ -23,4 +23,4 @@ The earlier program has by then noted that deposit as seen. So after an upgrade 
 
 **What stays.** A mailbox of 0.7.0 or before does not know the guard, so the edit is still lost if all the vault's mailboxes are that old. The earlier program says that the mailbox is full, and wrongly that it has written over the deposit. Its own edits do not reach that mailbox until it is upgraded or the parts expire.
 
-**Tests.** `TestADiskThatGoesBackToAnEarlierReleaseKeepsItsLeftEdit` runs the real 0.7.0. `TestAGuardedSlotRefusesAnEarlierRelease` is the mailbox's.
+**Tests.** `TestADiskThatGoesBackToAnEarlierReleaseKeepsItsLeftEdit` runs the real 0.7.0. `TestAGuardedSlotRefusesAnEarlierRelease` is the mailbox's. `TestADiskThatGoesBackKeepsItsLeftEditInAnEarlierMailbox` is expected to fail.

@@ -3,10 +3,13 @@
 package upgrade
 
 import (
+	"fmt"
 	"maps"
 	"os"
 	"strings"
 	"testing"
+
+	"keystead.example/keystead/internal/knownbug"
 )
 
 func forEachGated(t *testing.T, test func(t *testing.T, release string)) {
@@ -227,26 +230,38 @@ func TestADiskThatGoesBackToAnEarlierReleaseKeepsItsLeftEdit(t *testing.T) {
 	t.Parallel()
 	for _, first := range []string{"laptop", "phone"} {
 		t.Run(first, func(t *testing.T) {
-			release := gated[len(gated)-1]
-			v, all := newVault(t, release, "laptop", "phone")
-			laptop, phone := all[0], all[1]
-			v.ok(os.CopyFS(v.path("copy"), os.DirFS(v.path("laptop"))))
-			v.serve(today)
-			laptop.upgrade()
-			laptop.set("bank", "left")
-			laptop.sync()
-
-			v.ok(os.RemoveAll(v.path("laptop")))
-			v.ok(os.Rename(v.path("copy"), v.path("laptop")))
-			laptop.release = release
-			laptop.sync()
-
-			reader := map[string]*device{"laptop": laptop, "phone": phone}[first]
-			reader.upgrade()
-			reader.sync()
-			if got, stderr, _ := reader.run("", "get", "bank"); strings.TrimSpace(got) != "left" {
-				t.Errorf("%s has %q: %s", first, got, stderr)
+			if err := leaveAnEditAndGoBack(t, today, first); err != nil {
+				t.Error(err)
 			}
 		})
 	}
+}
+
+func TestADiskThatGoesBackKeepsItsLeftEditInAnEarlierMailbox(t *testing.T) {
+	knownbug.Shows(t, "an-earlier-release-overwrites-a-left-edit", leaveAnEditAndGoBack(t, gated[len(gated)-1], "phone"))
+}
+
+// leaveAnEditAndGoBack returns an error if the first device to be upgraded afterwards does not get the edit.
+func leaveAnEditAndGoBack(t *testing.T, servers, first string) error {
+	release := gated[len(gated)-1]
+	v, all := newVault(t, release, "laptop", "phone")
+	laptop, phone := all[0], all[1]
+	v.ok(os.CopyFS(v.path("copy"), os.DirFS(v.path("laptop"))))
+	v.serve(servers)
+	laptop.upgrade()
+	laptop.set("bank", "left")
+	laptop.sync()
+
+	v.ok(os.RemoveAll(v.path("laptop")))
+	v.ok(os.Rename(v.path("copy"), v.path("laptop")))
+	laptop.release = release
+	laptop.sync()
+
+	reader := map[string]*device{"laptop": laptop, "phone": phone}[first]
+	reader.upgrade()
+	reader.sync()
+	if got, stderr, _ := reader.run("", "get", "bank"); strings.TrimSpace(got) != "left" {
+		return fmt.Errorf("%s has %q: %s", first, got, stderr)
+	}
+	return nil
 }
