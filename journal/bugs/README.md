@@ -917,3 +917,4 @@ Each of these has the argument why no program could do better, a second reading 
 - [A rotted snapshot stopped backups beside a peer](what-a-rotted-snapshot-still-costs.md)
 - [Five small things that tripped a newcomer](what-tripped-a-newcomer.md)
 - [Word of a removal expired hours after its remover's last sync](word-of-a-removal-expires-though-kept.md)
+- [The mark for a record that only browsers have copied could not be seen](the-hollow-dot-was-invisible.md)

@@ -16,7 +16,6 @@ A test that is named here is expected to fail. The other faults have none, and m
 
 - A damaged folder is refused if it has a bad sector, on Windows or without hard links.
 - After real loss, a removal or a move before the refill can reuse a revision's number, [since those must not wait](a-purge-before-the-refill-reused-a-number.md). `rsync` without `--checksum` can skip a save of the same second.
-- In the page's list, the hollow dot can hardly be seen: `.item > .dot` gives its border the card's colour. A model saw that in Chromium.
 - After a move, the last hint of `sync` on a device that has not followed is the general one for being behind.
 - A split export's parts do not name their export.
 - `list sign` cannot see a wrong key on an edited list. Test: `TestSigningAnEditedListWarnsOfAnotherKey`. An edit drops the publisher with the signature, and to keep it would change the list's format. The command prints the key that has signed.

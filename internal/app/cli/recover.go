@@ -110,7 +110,7 @@ func (a *app) recoverCmd() *cobra.Command {
 		}
 		keepOthers = keepOthers || len(keep) > 0
 		yes = yes || !system.IsTerminal(os.Stdin)
-		if err := a.console.Confirm(yes || keepOthers, "This removes every other device (--keep-others would not). Go on?"); err != nil {
+		if err := a.console.Confirm(yes || keepOthers, "This removes every other device (--keep NAME would spare one). Go on?"); err != nil {
 			return err
 		}
 		r := keystead.Recovery{Name: setup.Name, KeepOthers: keepOthers, Keep: keep, Signer: signer, AnySigner: anySigner}

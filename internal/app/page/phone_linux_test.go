@@ -52,8 +52,18 @@ func (s *story) fieldsAre(want string) {
 	})
 }
 
+// hollowDotShows is true if a row's mark for "copied only to browsers" has some line or fill that is not of the card's colour.
+const hollowDotShows = `(() => {
+	const dot = document.querySelector(".item").appendChild(Object.assign(document.createElement("span"), {className: "dot hollow"}));
+	dot.style.color = "var(--card)";
+	const {color: card, borderTopColor, backgroundColor, boxShadow} = getComputedStyle(dot);
+	dot.remove();
+	return [borderTopColor, backgroundColor, boxShadow].some(paint => !paint.startsWith(card) && !["none", "rgba(0, 0, 0, 0)"].includes(paint));
+})()`
+
 func copyAPasswordFromTheList(s *story) {
 	s.lookOnThePhone("list")
+	s.holds(hollowDotShows)
 	s.click("Copy the password of Tax office")
 	s.clipboardHas("due in May")
 	s.holds(listShows)
