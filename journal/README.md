@@ -50,6 +50,7 @@ To understand today's design, start with these:
 | | [a-browsers-word](a-browsers-word.md) | what a device in a browser counts for |
 | | [word-of-a-removal](word-of-a-removal.md) | getting a removal to every device, on every path |
 | | [version-gate](version-gate.md) | why releases do not sync with each other |
+| | [stored-data-at-0.8.0](stored-data-at-0.8.0.md) | what five earlier releases wrote, opened by this one, and the samples that the tests keep |
 | | [thousands-of-devices](thousands-of-devices.md) | keeping messages small as devices come and go |
 | Exchanges | [exchange](exchange.md) | who tells whom, and when a mailbox is written |
 | | [what-sync-claims](what-sync-claims.md) | what exit 0 from `sync` means, peer by peer |
