@@ -10,8 +10,10 @@ import (
 	"net/netip"
 	"reflect"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/quic-go/quic-go"
@@ -20,6 +22,7 @@ import (
 	"keystead.example/keystead/internal/host/direct/reflector"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/testrun"
+	"keystead.example/keystead/internal/testrun/memnet"
 	"keystead.example/keystead/internal/testrun/property"
 )
 
@@ -49,8 +52,25 @@ type node struct {
 	events chan Event
 }
 
+// networks has that of each test on the virtual clock.
+var networks sync.Map
+
+// virtual runs a test on the virtual clock, with its loopback in memory, as any must that minds how soon something happens.
+func virtual(t *testing.T, test func(*testing.T)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		networks.Store(t, new(memnet.Network))
+		t.Cleanup(func() { time.Sleep(time.Hour) }) // for connections to end
+		test(t)
+	})
+}
+
 func loopback(tb testing.TB) net.PacketConn {
-	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	listen := net.ListenPacket
+	if n, ok := networks.Load(tb); ok {
+		listen = n.(*memnet.Network).ListenPacket
+	}
+	conn, err := listen("udp", "127.0.0.1:0")
 	if err != nil {
 		tb.Fatal(err)
 	}
@@ -136,9 +156,9 @@ func pair(tb testing.TB) (a, b *node, ab, ba uint64) {
 	return a, b, a.up(), b.up()
 }
 
-func TestOneLinkThenSilence(t *testing.T) {
-	testrun.Long(t)
-	t.Parallel()
+func TestOneLinkThenSilence(t *testing.T) { virtual(t, testOneLinkThenSilence) }
+
+func testOneLinkThenSilence(t *testing.T) {
 	a, b, ab, ba := pair(t)
 	a.Send(ab, &wire.Packet{Peer: 7, Data: []byte("there")})
 	b.Send(ba, &wire.Packet{Data: []byte("back")})
@@ -166,8 +186,9 @@ func TestOnlyOneEndKnowsTheAddress(t *testing.T) {
 	}
 }
 
-func TestStrangersGetNoAnswer(t *testing.T) {
-	t.Parallel()
+func TestStrangersGetNoAnswer(t *testing.T) { virtual(t, testStrangersGetNoAnswer) }
+
+func testStrangersGetNoAnswer(t *testing.T) {
 	socket := loopback(t)
 	nas, stranger := start(t, socket), start(t, loopback(t), socket)
 	nas.Meet(secretA)
@@ -182,8 +203,9 @@ func TestStrangersGetNoAnswer(t *testing.T) {
 }
 
 // A machine in the middle can pass knocks on, but its two TLS sessions differ.
-func TestProofIsBoundToTheSession(t *testing.T) {
-	t.Parallel()
+func TestProofIsBoundToTheSession(t *testing.T) { virtual(t, testProofIsBoundToTheSession) }
+
+func testProofIsBoundToTheSession(t *testing.T) {
 	a, b := start(t, loopback(t)), start(t, loopback(t))
 	a.Meet(secretA)
 	b.Meet(secretA)
@@ -207,8 +229,9 @@ func TestProofIsBoundToTheSession(t *testing.T) {
 	b.quiet(100 * time.Millisecond)
 }
 
-func TestSilentDeathAndReturn(t *testing.T) {
-	t.Parallel()
+func TestSilentDeathAndReturn(t *testing.T) { virtual(t, testSilentDeathAndReturn) }
+
+func testSilentDeathAndReturn(t *testing.T) {
 	a, b, ab, ba := pair(t)
 	a.quiet(200 * time.Millisecond)
 	a.cable.cut.Store(true)
@@ -228,6 +251,7 @@ func TestSilentDeathAndReturn(t *testing.T) {
 	}
 }
 
+// The second stream waits for a mutex behind the slow reader, which would stop the virtual clock.
 func TestSlowReaderKeepsLinkAndSmallOvertakes(t *testing.T) {
 	testrun.Long(t)
 	t.Parallel()
@@ -248,8 +272,9 @@ func TestSlowReaderKeepsLinkAndSmallOvertakes(t *testing.T) {
 	}
 }
 
-func TestFlushDeliversAndSaysGoodbye(t *testing.T) {
-	t.Parallel()
+func TestFlushDeliversAndSaysGoodbye(t *testing.T) { virtual(t, testFlushDeliversAndSaysGoodbye) }
+
+func testFlushDeliversAndSaysGoodbye(t *testing.T) {
 	a, b, ab, ba := pair(t)
 	a.Send(ab, &wire.Packet{Data: make([]byte, 100<<10)})
 	go func() { a.Flush(t.Context()); a.Abort() }()
@@ -259,8 +284,9 @@ func TestFlushDeliversAndSaysGoodbye(t *testing.T) {
 	b.down(ba)
 }
 
-func TestForgottenSecretEndsLink(t *testing.T) {
-	t.Parallel()
+func TestForgottenSecretEndsLink(t *testing.T) { virtual(t, testForgottenSecretEndsLink) }
+
+func testForgottenSecretEndsLink(t *testing.T) {
 	a, b, ab, ba := pair(t)
 	b.Meet(secretB)
 	a.down(ab)
@@ -268,9 +294,9 @@ func TestForgottenSecretEndsLink(t *testing.T) {
 	a.quiet(500 * time.Millisecond)
 }
 
-func TestDropBacksOff(t *testing.T) {
-	testrun.Long(t)
-	t.Parallel()
+func TestDropBacksOff(t *testing.T) { virtual(t, testDropBacksOff) }
+
+func testDropBacksOff(t *testing.T) {
 	a, b, ab, ba := pair(t)
 	a.Drop(ab)
 	a.down(ab)
@@ -283,12 +309,12 @@ func TestDropBacksOff(t *testing.T) {
 func joinChannel(t *testing.T, proxied bool, nodes ...*node) *atomic.Int64 {
 	udp, signals := loopback(t), new(atomic.Int64)
 	go func() {
-		for conn, r, b := udp.(*net.UDPConn), reflector.New(), make([]byte, 100); ; {
-			n, from, err := conn.ReadFromUDPAddrPort(b)
+		for r, b := reflector.New(), make([]byte, 100); ; {
+			n, from, err := udp.ReadFrom(b)
 			if err != nil {
 				return
-			} else if r.Answer(b[:n], from) {
-				_, _ = conn.WriteToUDPAddrPort(b[:n], from)
+			} else if r.Answer(b[:n], addrPort(from)) {
+				_, _ = udp.WriteTo(b[:n], from)
 			}
 		}
 	}()
@@ -309,9 +335,9 @@ func joinChannel(t *testing.T, proxied bool, nodes ...*node) *atomic.Int64 {
 	return signals
 }
 
-func TestPunchingUsesTheFirstSecretOnly(t *testing.T) {
-	testrun.Long(t)
-	t.Parallel()
+func TestPunchingUsesTheFirstSecretOnly(t *testing.T) { virtual(t, testPunchingUsesTheFirstSecretOnly) }
+
+func testPunchingUsesTheFirstSecretOnly(t *testing.T) {
 	a, b, removed := start(t, loopback(t)), start(t, loopback(t)), start(t, loopback(t))
 	a.Meet(secretB, secretA)
 	b.Meet(secretB, secretA)
@@ -328,9 +354,9 @@ func TestPunchingUsesTheFirstSecretOnly(t *testing.T) {
 	}
 }
 
-func TestNoPunchingAroundAProxy(t *testing.T) {
-	testrun.Long(t)
-	t.Parallel()
+func TestNoPunchingAroundAProxy(t *testing.T) { virtual(t, testNoPunchingAroundAProxy) }
+
+func testNoPunchingAroundAProxy(t *testing.T) {
 	a := start(t, loopback(t))
 	a.Meet(secretA)
 	signals := joinChannel(t, true, a)
@@ -408,7 +434,10 @@ func BenchmarkRoundTrip(b *testing.B) {
 
 // A configured address may be this device's own on one network and a peer's on the next.
 func TestOwnAddressIsTriedAgainAfterAMove(t *testing.T) {
-	t.Parallel()
+	virtual(t, testOwnAddressIsTriedAgainAfterAMove)
+}
+
+func testOwnAddressIsTriedAgainAfterAMove(t *testing.T) {
 	socket := loopback(t)
 	laptop := start(t, loopback(t), socket)
 	laptop.Meet(secretA)

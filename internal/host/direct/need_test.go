@@ -3,8 +3,6 @@ package direct
 import (
 	"testing"
 	"time"
-
-	"keystead.example/keystead/internal/testrun"
 )
 
 // trio returns three devices on one relay, each of which spares the others.
@@ -21,9 +19,9 @@ func trio(t *testing.T) (nodes []*node, signals func() int64) {
 	return nodes, joinChannel(t, false, nodes...).Load
 }
 
-func TestOnlyTheSoughtDeviceIsLinked(t *testing.T) {
-	testrun.Long(t)
-	t.Parallel()
+func TestOnlyTheSoughtDeviceIsLinked(t *testing.T) { virtual(t, testOnlyTheSoughtDeviceIsLinked) }
+
+func testOnlyTheSoughtDeviceIsLinked(t *testing.T) {
 	nodes, signals := trio(t)
 	a, b, c := nodes[0], nodes[1], nodes[2]
 	if a.quiet(settleTime + time.Second); signals() != 0 || a.cable.sent.Load() != 0 {
@@ -37,9 +35,9 @@ func TestOnlyTheSoughtDeviceIsLinked(t *testing.T) {
 	}
 }
 
-func TestUnknownDeviceIsNotSpared(t *testing.T) {
-	testrun.Long(t)
-	t.Parallel()
+func TestUnknownDeviceIsNotSpared(t *testing.T) { virtual(t, testUnknownDeviceIsNotSpared) }
+
+func testUnknownDeviceIsNotSpared(t *testing.T) {
 	nodes, _ := trio(t)
 	a, c := nodes[0], nodes[2]
 	c.SetNeed(Need{Spared: []Tag{{2}}}, false)
@@ -49,8 +47,10 @@ func TestUnknownDeviceIsNotSpared(t *testing.T) {
 }
 
 func TestCardsLinkNobodyUntilTheRelaysAreGone(t *testing.T) {
-	testrun.Long(t)
-	t.Parallel()
+	virtual(t, testCardsLinkNobodyUntilTheRelaysAreGone)
+}
+
+func testCardsLinkNobodyUntilTheRelaysAreGone(t *testing.T) {
 	nodes, signals := trio(t)
 	a, b := nodes[0], nodes[1]
 	a.quiet(settleTime)
@@ -67,9 +67,9 @@ func TestCardsLinkNobodyUntilTheRelaysAreGone(t *testing.T) {
 }
 
 // A relay may pass signals and withhold all else, which makes a device seem asleep.
-func TestSilentDeviceIsFoundByTheCard(t *testing.T) {
-	testrun.Long(t)
-	t.Parallel()
+func TestSilentDeviceIsFoundByTheCard(t *testing.T) { virtual(t, testSilentDeviceIsFoundByTheCard) }
+
+func testSilentDeviceIsFoundByTheCard(t *testing.T) {
 	nodes, signals := trio(t)
 	a := nodes[0]
 	a.SetNeed(Need{Sought: []Tag{{2}}, Spared: []Tag{{3}}}, false)
@@ -95,8 +95,10 @@ func (n *node) hearOf(other *node, spared ...Tag) {
 }
 
 func TestAnnouncementIsAnsweredUnlessSpared(t *testing.T) {
-	testrun.Long(t)
-	t.Parallel()
+	virtual(t, testAnnouncementIsAnsweredUnlessSpared)
+}
+
+func testAnnouncementIsAnsweredUnlessSpared(t *testing.T) {
 	nodes, _ := trio(t)
 	a, b := nodes[0], nodes[1]
 	a.quiet(200 * time.Millisecond)

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/testrun"
 )
 
 // reclaimed is a socket whose reads fail, once it is closed, as those of a suspended app do.
@@ -25,8 +24,9 @@ func (r *reclaimed) ReadFrom(p []byte) (int, net.Addr, error) {
 	return n, addr, err
 }
 
-func TestFailedSocketIsReopened(t *testing.T) {
-	testrun.Long(t)
+func TestFailedSocketIsReopened(t *testing.T) { virtual(t, testFailedSocketIsReopened) }
+
+func testFailedSocketIsReopened(t *testing.T) {
 	fixed := loopback(t)
 	peer := start(t, fixed)
 	opened := make(chan net.PacketConn, 8)
