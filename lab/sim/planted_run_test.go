@@ -129,12 +129,13 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	before, after := readCatchers(), map[string]attempt{}
 	t.Cleanup(func() { writeCatchers(t, after) })
 	cache := warmCache(t, "../../internal/vault/replica", "../../internal/vault/records", "../../internal/vault/old/legacy", "../../test")
+	unchanged := env.Must(cache.archives("-deps", simulatorPackage))
 	for _, table := range tables() {
 		for _, b := range table.bugs {
 			after[b.name] = before[b.name]
 			t.Run(b.name, func(t *testing.T) {
 				t.Parallel()
-				m := mutant{t: t, cache: cache.linkedCopy(t), overlay: b.overlay(t), control: b.old == b.new}
+				m := mutant{t: t, cache: cache.linkedCopy(t), overlay: b.overlay(t), control: b.old == b.new, file: b.file, unchanged: unchanged}
 				attempts := table.usual
 				if !m.control {
 					attempts = slices.Concat(retries(before[b.name]), table.usual, table.further)
@@ -190,7 +191,10 @@ func (b bug) overlay(t *testing.T) string {
 		t.FailNow()
 	}
 	changed, overlay := filepath.Join(t.TempDir(), "changed.go"), filepath.Join(t.TempDir(), "overlay.json")
-	env.Must(0, os.WriteFile(changed, []byte(strings.Replace(text, b.old, b.new, 1)), 0o600))
+	// Later lines keep their numbers, which a package's importers can see.
+	before, after, _ := strings.Cut(text, b.old)
+	lost := max(0, strings.Count(b.old, "\n")-strings.Count(b.new, "\n"))
+	env.Must(0, os.WriteFile(changed, []byte(before+b.new+strings.Replace(after, "\n", strings.Repeat("\n", 1+lost), 1)), 0o600))
 	env.Must(0, os.WriteFile(overlay, env.Must(json.Marshal(map[string]map[string]string{"Replace": {file: changed}})), 0o600))
 	return overlay
 }
@@ -201,6 +205,8 @@ type mutant struct {
 	cache     buildCache
 	overlay   string
 	control   bool   // the overlay changes nothing
+	file      string // the one that it replaces, under internal/
+	unchanged string // the simulator's archives, with no bug
 	simulator string // built when it is first needed
 }
 
@@ -252,11 +258,7 @@ func (m *mutant) test(args []string) (catcher attempt, failure string) {
 // simulate runs the simulator until it reports a failure. args begin with the seeds to run.
 func (m *mutant) simulate(args []string) (catcher attempt, failure string) {
 	if m.simulator == "" {
-		m.simulator = filepath.Join(m.t.TempDir(), "sim")
-		build := m.cache.goCommand("build", "-ldflags=-s -w", "-overlay", m.overlay, "-o", m.simulator, "./testdata/alone")
-		if out, err := build.CombinedOutput(); err != nil {
-			m.t.Fatalf("%v\n%s", err, out)
-		}
+		m.buildSimulator()
 	}
 	cmd := exec.Command(m.simulator, append([]string{"-q"}, args...)...)
 	out, err := cmd.StdoutPipe()
