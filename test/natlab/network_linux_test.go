@@ -148,12 +148,13 @@ func (r *home) newDevice(name string) *device {
 
 // meter counts the IP bytes that a host sends, or with hooks "input" and
 // "output" also receives, leaving out the kernel's own chatter and what
-// matches any of except.
+// matches any of except. That chatter includes "no such port", when a server's
+// late answer or notice comes for a socket that has been closed.
 func (h *host) meter(hooks []string, except ...string) func() int {
 	rules := "table inet tally { counter bytes_seen {}\n"
 	for _, hook := range hooks {
 		rules += fmt.Sprintf("chain %s { type filter hook %[1]s priority 0; %s accept; counter name bytes_seen; }\n", hook,
-			strings.Join(append(except, "meta l4proto { igmp, icmpv6 }"), " accept; "))
+			strings.Join(append(except, "meta l4proto { igmp, icmpv6 }", "icmp type destination-unreachable icmp code port-unreachable"), " accept; "))
 	}
 	h.nft(rules + "}")
 	return func() int {

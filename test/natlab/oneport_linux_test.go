@@ -99,10 +99,8 @@ func TestAProxySettingAppliesAtOnce(t *testing.T) {
 	a.flags, b.flags = []string{"--servers-only"}, []string{"--servers-only"}
 	pair(world.list, a, b)
 	a.run("", "keystead", "config", "set", "proxy", "http://ann:sesame@"+proxyAddr+":3128")
-	// The kernel has the last word on what was dropped: bare headers for a connection, and "no such port"
-	// when a mailbox sends a notice to a socket that has been closed.
-	round := a.meter([]string{"output"}, "ip daddr "+proxyAddr, "meta l4proto tcp ip length < 61",
-		"icmp type destination-unreachable icmp code port-unreachable")
+	// The kernel's last words on the dropped connections are bare headers.
+	round := a.meter([]string{"output"}, "ip daddr "+proxyAddr, "meta l4proto tcp ip length < 61")
 	if converge(a, b, a, b); round() != 0 {
 		t.Errorf("%d bytes went round the proxy", round())
 	}
