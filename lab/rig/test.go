@@ -33,6 +33,9 @@ func Background(t Test, cmd *exec.Cmd) *Process {
 // Servers has a keystead-server run a relay and a mailbox until the test ends. It returns once dir has their list, servers.json.
 func Servers(t Test, program, dir string) *Process {
 	t.Helper()
+	if err := PlaceCluster(dir, 1, 1); err != nil {
+		t.Fatal(err)
+	}
 	p := Background(t, Command(context.Background(), program, "cluster", "--relays", "1", "--mailboxes", "1", "--dir", dir))
 	if _, err := p.Line(); err != nil {
 		t.Fatal("the servers did not start: ", err)

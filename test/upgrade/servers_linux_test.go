@@ -3,7 +3,6 @@ package upgrade
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"slices"
 	"testing"
@@ -32,11 +31,6 @@ func (s *server) start(release, listen string) {
 	s.entry = listing.Server
 }
 
-// ownAddress is one on loopback that no other program is likely to have, so that a port stays free while its server is down.
-func ownAddress() string {
-	return fmt.Sprintf("127.%d.%d.%d:7444", 1+rand.N(254), rand.N(256), 1+rand.N(254))
-}
-
 // serveApart starts a relay and some mailboxes, each by itself, and pairs two devices of today's release.
 func serveApart(t *testing.T, release string, mailboxes int) (servers []*server, list *serverlist.List, laptop, phone *device) {
 	testrun.Long(t)
@@ -47,7 +41,7 @@ func serveApart(t *testing.T, release string, mailboxes int) (servers []*server,
 	list = new(serverlist.List)
 	for i, role := range append([]string{"relay"}, slices.Repeat([]string{"mailbox"}, mailboxes)...) {
 		s := &server{vault: v, role: role, dir: fmt.Sprint(role, i)}
-		s.start(release, ownAddress())
+		s.start(release, rig.OwnAddress().String())
 		servers, list.Mailboxes = append(servers, s), append(list.Mailboxes, s.entry)
 	}
 	list.Relays, list.Mailboxes = list.Mailboxes[:1], list.Mailboxes[1:]
@@ -115,7 +109,7 @@ func TestAnUpgradedMailboxKeepsItsDeposits(t *testing.T) {
 // These are the manual's steps.
 func TestAMailboxMovesWithItsDeposits(t *testing.T) {
 	servers, list, laptop, phone := serveApart(t, today, 1)
-	mailbox, next := servers[1], ownAddress()
+	mailbox, next := servers[1], rig.OwnAddress().String()
 	adopt := func(addr, also string) {
 		list.Mailboxes[0].Addr, list.Mailboxes[0].Also = addr, also
 		laptop.ok(os.WriteFile(laptop.path("moved.json"), list.Marshal(), 0o600))

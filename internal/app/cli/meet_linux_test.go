@@ -26,7 +26,7 @@ func TestTerminalIsAskedHowDevicesMeet(t *testing.T) {
 		then, want string
 	}{
 		"locally":      {[]string{""}, "true", "devices sync on the local network"},
-		"by a list":    {[]string{"no-such-file", "~/servers/servers.json"}, "keystead servers", "127.0.0.1:"},
+		"by a list":    {[]string{"no-such-file", "~/servers/servers.json"}, "keystead servers", `"127.`},
 		"by this host": {[]string{"serve"}, "keystead config | grep -c :7443 | sed 's/^/saved: /'", "saved: 1"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -27,6 +26,7 @@ import (
 	"keystead.example/keystead/internal/labhook"
 	"keystead.example/keystead/internal/server/servercmd"
 	"keystead.example/keystead/internal/testrun"
+	"keystead.example/keystead/lab/rig"
 )
 
 // patience bounds every wait. It is the time within which devices promise to converge.
@@ -56,7 +56,7 @@ func TestMain(m *testing.M) {
 //	carry FROM DEVICE...                 write a bundle, and have the others read it
 //	doubts DEVICE REASON...              require exactly these doubts
 //	capture VAR REGEXP                   keep the first group from the last stdout
-//	address VAR                          pick a free UDP address on loopback
+//	address VAR                          pick an address on loopback that stays free
 //	tmpfs DIR SIZE                       mount a small disk, where the condition [mount] holds
 func TestScripts(t *testing.T) {
 	if signal.Ignored(syscall.SIGHUP) { // as under nohup. The commands would inherit that, but not a handler.
@@ -281,6 +281,7 @@ func (l *lab) await(args []string) {
 
 func (l *lab) cluster([]string) {
 	_ = os.Remove(l.MkAbs("servers/servers.json")) // its return says that all are listening
+	l.Check(rig.PlaceCluster(l.MkAbs("servers"), 2, 3))
 	l.background("cluster", l.program("keystead-server", "cluster", "--relays", "2", "--mailboxes", "3", "--dir", "servers"))
 	l.until([]string{"mailboxes", "servers/servers.json"})
 	l.Setenv("SERVERS", l.MkAbs("servers/servers.json"))
@@ -325,12 +326,7 @@ func (l *lab) capture(args []string) {
 	l.Setenv(args[0], match[1])
 }
 
-func (l *lab) address(args []string) {
-	conn, err := net.ListenPacket("udp", "127.0.0.1:0")
-	l.Check(err)
-	defer conn.Close()
-	l.Setenv(args[0], conn.LocalAddr().String())
-}
+func (l *lab) address(args []string) { l.Setenv(args[0], rig.OwnAddress().String()) }
 
 func (l *lab) tmpfs(args []string) {
 	dir := l.MkAbs(args[0])

@@ -25,6 +25,7 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server"
 	"keystead.example/keystead/internal/server/mailbox"
+	"keystead.example/keystead/lab/rig"
 )
 
 func TestMain(m *testing.M) {
@@ -56,9 +57,7 @@ func get(url string) (status int, body string) {
 }
 
 func TestHealthMetricsWebSocketAndDrain(t *testing.T) {
-	free := must(server.Listen(t.Context(), "127.0.0.1:0"))
-	ws := free.Addr().String()
-	_ = free.Close()
+	ws := rig.OwnAddress().String()
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	dir, ready, done := t.TempDir(), make(chan wire.Server, 1), make(chan error, 1)
