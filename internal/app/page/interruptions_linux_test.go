@@ -106,6 +106,7 @@ func TestAKeyActsOnTheRowThatHasTheFocus(t *testing.T) {
 }
 
 func TestNoSecretStaysOnAPageWhoseProcessIsSuspended(t *testing.T) {
+	t.Parallel()
 	for _, process := range []string{"ui", "daemon"} {
 		t.Run(process, func(t *testing.T) {
 			inHousehold(t, func(s *story) {

@@ -211,14 +211,23 @@ func (p person) clickIn(selector, text string) {
 // clickOn clicks once. It tries again only if the mouse has missed, as when news from another device has moved the button.
 func (p person) clickOn(what, expression string) {
 	p.Helper()
-	noting := `(e => (e.addEventListener("click", () => window.clicked = true), window.clicked = false, e))(` + expression + `)`
 	p.until("click "+what, func() error {
-		if err := p.ClickOn(noting); err != nil {
+		if err := p.ClickOn("(" + aim + ")(" + expression + ")"); err != nil {
 			return err
 		}
 		return p.Is("window.clicked", "true")
 	})
 }
+
+// aim is a function that notes the click on an element. Until that has come, it keeps the mouse's clicks from all others.
+const aim = `e => {
+	e.addEventListener("click", () => window.clicked = true);
+	addEventListener("click", window.spare ??= click => {
+		if (click.isTrusted && !window.clicked && !window.aimed.contains(click.target)) click.stopPropagation(), click.preventDefault();
+	}, true);
+	window.clicked = false;
+	return window.aimed = e;
+}`
 
 func (p person) click(texts ...string) {
 	p.Helper()

@@ -35,10 +35,16 @@ type story struct {
 	stopLaptop, stopDesktop func()
 }
 
+// browsers has a place for each that runs. Some fifty at once would starve the tests of other packages.
+var browsers = make(chan struct{}, 4)
+
 // inEachBrowser runs, in each browser, a story that begins with servers and machines that have no vault.
 func inEachBrowser(t *testing.T, test func(*story)) {
 	testrun.Long(t)
+	t.Parallel()
 	webdriver.InEach(t, func(t *testing.T, kind webdriver.Kind) {
+		browsers <- struct{}{}
+		t.Cleanup(func() { <-browsers })
 		s := &story{laptop: newMachine(t), desktop: newMachine(t), phone: newMachine(t)}
 		s.servers, s.serving = newMachine(t).serves()
 
