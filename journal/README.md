@@ -150,6 +150,7 @@ To understand today's design, start with these:
 | Testing | [simulator](simulator.md) †, [simulated-links](simulated-links.md), [simulated-turns](simulated-turns.md), [long-runs](long-runs.md) | the simulator, and what it found |
 | | [a-model-of-every-command](a-model-of-every-command.md) | judging the merge by a model that shares none of it |
 | | [virtual-clock](virtual-clock.md) | the library's tests on a virtual clock, and what they still catch |
+| | [ci](ci.md) | where the time of CI went, and tests that failed by chance |
 | | [two-reports-of-loss](two-reports-of-loss.md) | a starved fleet, and attachments after many restores |
 | | [simulating-agreement](simulating-agreement.md) | holding erasing and cuts to their rules |
 | | [lab-fleet](lab-fleet.md), [checker](checker.md), [fleet-runs](fleet-runs.md) | running real devices by the thousand, and judging them |

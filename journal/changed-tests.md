@@ -1448,3 +1448,14 @@ A page sends a new name with the password that it was given, and the record has 
 
 `settle` took one next step on each device. In default seed 7310094 a restored device needed two: to remove a peer that was gone, and to acknowledge its alarm, so that its newcomer stops waiting for a second copy. It took the first, and then blamed the product for an edit that was still local-only.
 It now removes such peers first, asks for agreement, and then takes the other steps, each once. What it demands afterwards is unchanged. The scenario `copy-pairs-its-copy-again-and-awaits-a-gone-peer` failed 3 seeds of 3 before. This has had no second reader.
+
+## Tests that could fail by chance
+
+[The journal of CI](ci.md#failures-by-chance) has how each showed. None has had a second reader.
+
+| Tests | Change | As strict? |
+|---|---|---|
+| 17 of `host/direct` | They run on the virtual clock, with the same waits and assertions | Six faults were planted in its timers and its goodbye, and each was caught. Two tests keep real sockets |
+| The page's | A click that misses its button reaches nothing else, and is tried again. Four browsers run at once, not two | No assertion changed |
+| Those that restart a cluster or name an address beforehand | Their servers get an address on loopback that no other test has | `pairing` wants any address of `127.0.0.0/8` in the doctor's line, not `127.0.0.1` |
+| All users of natlab's `meter` | It leaves out "port unreachable", as the proxy's test already did | No datagram or segment of the program's is left out |

@@ -64,6 +64,18 @@ func build(release, dir string) (string, error) {
 	return dir, rig.Build(context.Background(), source, dir, "cmd/keystead", "cmd/keystead-server")
 }
 
+// Run by itself, this fills the compiler's cache, so that the other tests need not compile beside any that mind a busy machine.
+func TestEachReleaseBuilds(t *testing.T) {
+	testrun.Long(t)
+	t.Parallel()
+	for release := range programs {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			(&vault{T: t}).program(release, "keystead")
+		})
+	}
+}
+
 // vault is some devices and their servers, which all start on one earlier release.
 type vault struct {
 	*testing.T

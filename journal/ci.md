@@ -1,0 +1,29 @@
+# A run of CI that is quick, and does not fail by chance
+
+**Problem.** Three whole runs were lost to one test each, and a run took 22 minutes with warm caches.
+All figures here are from a machine of 32 cores with a load of 150 to 680, so only processor times and counts mean much.
+
+## Where the time went
+
+| Step | Cause | Now |
+|---|---|---|
+| Linters and builds | One after another, each with a long serial end | Side by side, and then the four checks of whole programs |
+| `internal/app/page`, 300 to 340 s | Its 25 stories ran one after another, about 12 s each and mostly waiting | Four browsers at once, not two |
+| Planted bugs, 530 s | The go command compiles every importer of a changed package. For a bug in `records` that took 84 s of processor time, of which linking is 3 | Only the bug's package is compiled, and linked with the others as they were |
+
+The linker compares a fingerprint of what each package exports, so it refuses a mix that would be wrong, and the whole build is the fallback.
+At first 12 of 29 bugs needed that. Eight of them had removed a line, which moves the declarations below. With the lines kept, 4 of 29 did.
+
+Tried and dropped: without inlining a build took a third less, but the simulator ran half as long again. Without optimising as well, builds gained nothing more.
+
+## Failures by chance
+
+The tests on the real clock used to run beside the compiler, which with cold caches spent about 1,000 s of processor time on six earlier releases alone, and beside the simulator.
+Now all that can be is compiled first, and the tests that only compute run afterwards.
+
+| Seen | Cause |
+|---|---|
+| `TestLeavingOnThePage` stood at "Rename heir?" | By a reading, a new device's card moved the button between aiming and clicking. The click was repeated, but the miss had opened a dialog. A page whose button moves showed the same in both browsers, and no longer does |
+| Two tests of `host/direct`, at loads of 450 and 600 | They wanted silence for a second, or an answer within 1.2 s, on the real clock. They are on the virtual one now |
+| Foreseen | A stopped cluster's port, or one that was picked and closed, could go to another test. In `test/upgrade` that gap could last a whole build |
+| Foreseen | Two more users of natlab's meter could count [the kernel's answer to a closed socket](bugs/C1-the-kernel-answers-a-closed-socket.md) |
