@@ -200,6 +200,23 @@ func TestForgeriesAreLogged(t *testing.T) {
 			s.wait(pick(bad, 10*sec, 11*sec))
 			s.b.restart(&record.Fault{Kind: record.Kill}, 0)
 		}},
+		{"also one that it took while it was dying", says, func(s *story, bad bool) {
+			s.forge(1, false)
+			reject(s.b, 1)
+			kind := pick(bad, record.Kill, record.Pause)
+			s.b.log(&record.Fault{Kind: kind})
+			s.wait(ms)
+			s.b.log(&record.Arrived{From: relay, Print: record.Print{1}})
+			s.wait(ms)
+			s.b.log(&record.Healed{Kind: kind})
+			s.b.open()
+		}},
+		{"but not one that it took once it was back", says, func(s *story, bad bool) {
+			s.b.restart(&record.Fault{Kind: record.Kill}, 0)
+			s.wait(ms)
+			s.forge(2, false)
+			reject(s.b, pick(bad, 2, 1))
+		}},
 		{"but not with another, nor in sleep", says, func(s *story, bad bool) {
 			s.forge(2, false)
 			reject(s.b, pick(bad, 2, 1))

@@ -76,5 +76,8 @@ func (w *world) checkForgersNamed(t *tally) {
 
 // lostMemory reports whether the device died between from and to. Sleep, a pause or a lost network erases no count.
 func (v *vault) lostMemory(m *member, from, to time.Duration) bool {
-	return m.sufferedBetween(from, to, record.Kill, record.Wipe, record.Restore) || v.crashed(m.machine, from, to)
+	// A fault is recorded before it strikes, and the program may take a few more messages before it is dead.
+	return v.crashed(m.machine, from, to) || slices.ContainsFunc(m.faults, func(f fault) bool {
+		return f.from <= to && from <= f.to && slices.Contains([]string{record.Kill, record.Wipe, record.Restore}, f.kind)
+	})
 }
