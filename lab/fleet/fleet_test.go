@@ -22,6 +22,11 @@ import (
 
 func TestMain(m *testing.M) {
 	child.Main(Roles()...)
+	// A lie lasts a few seconds, which a busy disk can spend on one flush. No run here cuts a disk's power.
+	const memory = "/dev/shm"
+	if info, err := os.Stat(memory); err == nil && info.IsDir() && measureMachine(memory).disk > 4<<30 {
+		_ = os.Setenv("TMPDIR", memory) // Or else the runs use the disk.
+	}
 	m.Run()
 }
 
