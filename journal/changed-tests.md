@@ -1458,4 +1458,9 @@ It now removes such peers first, asks for agreement, and then takes the other st
 | 17 of `host/direct` | They run on the virtual clock, with the same waits and assertions | Six faults were planted in its timers and its goodbye, and each was caught. Two tests keep real sockets |
 | The page's | A click that misses its button reaches nothing else, and is tried again. Four browsers run at once, not two | No assertion changed |
 | Those that restart a cluster or name an address beforehand | Their servers get an address on loopback that no other test has | `pairing` wants any address of `127.0.0.0/8` in the doctor's line, not `127.0.0.1` |
+| The lab's checker | A forgery that a device takes between its recorded crash and its death needs no rejection, as one just before that record never did | Two new cases hold it: a pause excuses nothing, nor does a crash that is over |
+| `lab/fleet` | Its stores are in `/dev/shm`, if that has 4 GiB free | No assertion or workload changed. Its devices never flushed, and no run cuts a disk's power |
+| `TestShortMemoryShedsWhoeverHoldsMost` | A handshake gets the default 10 s. Its 2 s only made the server's sweep come sooner | No assertion changed |
+| `TestTheWebApp` | It clears the browser only once the laptop has been refilled from it | Stricter |
+| `TestLocalNetworkWhileEveryServerLies`, `one-edits` | Either device may expose the twin, if it had not done so before the edit | **Looser** in which device it is. The cause is by a reading of one failure's logs |
 | All users of natlab's `meter` | It leaves out "port unreachable", as the proxy's test already did | No datagram or segment of the program's is left out |

@@ -25,5 +25,15 @@ Now all that can be is compiled first, and the tests that only compute run after
 |---|---|
 | `TestLeavingOnThePage` stood at "Rename heir?" | By a reading, a new device's card moved the button between aiming and clicking. The click was repeated, but the miss had opened a dialog. A page whose button moves showed the same in both browsers, and no longer does |
 | Two tests of `host/direct`, at loads of 450 and 600 | They wanted silence for a second, or an answer within 1.2 s, on the real clock. They are on the virtual one now |
+| `TestSmallWorkload`, four times: a forgery was not logged | The lab records a crash before it strikes. In the one record that was kept, the device took the forgeries 0.27 s after that, and died with its count |
+| The same: no liar was dropped | The disk. On four cores of its own, 2 runs of 3 had none, and an edit took up to 23 s to save. With the stores in memory all 4 had three |
+| `TestTheWebApp`: a backup was in doubt | The browser was cleared before a restored laptop had fetched an edit that only the browser had |
+| natlab's `one-edits`: the twin was not exposed | The other device had exposed it |
+| `TestShortMemoryShedsWhoeverHoldsMost` | It gave its own handshakes 2 s |
 | Foreseen | A stopped cluster's port, or one that was picked and closed, could go to another test. In `test/upgrade` that gap could last a whole build |
 | Foreseen | Two more users of natlab's meter could count [the kernel's answer to a closed socket](bugs/C1-the-kernel-answers-a-closed-socket.md) |
+
+## What still fails on a starved machine
+
+At loads of 450 to 680, where one step of a device took a second, the fleet's runs missed the promised 30 s in 5 of about 40, and a light device missed a storm's end once.
+Two tests of `server` stalled for over 16 s, and met the default limit on a handshake. These limits are the product's own, and were left.

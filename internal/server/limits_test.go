@@ -60,7 +60,7 @@ func TestShortMemoryDropsBulkAndCarriesPasswords(t *testing.T) {
 
 func TestShortMemoryShedsWhoeverHoldsMost(t *testing.T) {
 	onEveryLink(t, func(t *testing.T, start func(Config) *rig) {
-		r := start(Config{Limits: Limits{Memory: 1300 << 10, HandshakeTimeout: 2 * time.Second}})
+		r := start(Config{Limits: Limits{Memory: 1300 << 10}})
 		checkLimits, hog := r.join(1), r.join(2)
 		_, _ = hog.Write(wire.Append(nil, bulk)[:wire.MaxData]) // It may be closed before it has finished.
 		hog.expectClosed()

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -383,6 +384,7 @@ const clearing = `for (const name of ["keystead", "keystead-state"]) await new P
 // loseTheStorage has the browser clear the vault under the open app. All that was synced comes back with a new pairing.
 func (s *story) loseTheStorage() {
 	awaitRecord(s.T, s.laptop, "Second")
+	webdriver.Until(s.T, func() error { return s.laptop.Backup(io.Discard) }) // Until then only the browser has the copy's edit.
 	s.until(clearing)
 	if s.trySave("Lost", "Lost") == nil {
 		s.Fatal("a save was confirmed with no storage")

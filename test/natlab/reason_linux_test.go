@@ -78,9 +78,12 @@ func TestLocalNetworkWhileEveryServerLies(t *testing.T) {
 	begin(t)
 	for name, then := range map[string]func(*testing.T, *device, *device){
 		"one-edits": func(t *testing.T, a, b *device) {
-			t.Logf("converged in %v", converge(a, b, a))
 			// A twin passes for a restart at first, so the finding may be either of two.
-			eventually(t, promise, "exposing the mailbox", func() bool { return b.found("server-reset") || b.found("server-fault") })
+			exposes := func(d *device) bool { return d.found("server-reset") || d.found("server-fault") }
+			knew := exposes(a)
+			t.Logf("converged in %v", converge(a, b, a))
+			// It shows to whichever device hears of a deposit that its own twin lacks. A late one of b's can come first.
+			eventually(t, promise, "exposing the mailbox", func() bool { return exposes(b) || !knew && exposes(a) })
 		},
 		"fork": func(t *testing.T, a, b *device) {
 			heal := a.silence("meta l4proto udp")
