@@ -12,7 +12,7 @@ All figures here are from a machine of 32 cores with a load of 150 to 680, so on
 | Planted bugs, 530 s | The go command compiles every importer of a changed package. For a bug in `records` that took 84 s of processor time, of which linking is 3 | Only the bug's package is compiled, and linked with the others as they were |
 
 The linker compares a fingerprint of what each package exports, so it refuses a mix that would be wrong, and the whole build is the fallback.
-At first 12 of 29 bugs needed that. Eight of them had removed a line, which moves the declarations below. With the lines kept, 4 of 29 did.
+At first 12 of 29 bugs needed that. Eight of them had removed a line, which moves the declarations below. With the lines kept, 28 of 83 did.
 
 Tried and dropped: without inlining a build took a third less, but the simulator ran half as long again. Without optimising as well, builds gained nothing more.
 
@@ -25,7 +25,7 @@ Now all that can be is compiled first, and the tests that only compute run after
 |---|---|
 | `TestLeavingOnThePage` stood at "Rename heir?" | By a reading, a new device's card moved the button between aiming and clicking. The click was repeated, but the miss had opened a dialog. A page whose button moves showed the same in both browsers, and no longer does |
 | Two tests of `host/direct`, at loads of 450 and 600 | They wanted silence for a second, or an answer within 1.2 s, on the real clock. They are on the virtual one now |
-| `TestSmallWorkload`, four times: a forgery was not logged | The lab records a crash before it strikes. In the one record that was kept, the device took the forgeries 0.27 s after that, and died with its count |
+| `TestSmallWorkload`, five times: a forgery was not logged | The lab records a crash before it strikes. In the one record that was kept, the device took the forgeries 0.27 s after that, and died with its count |
 | The same: no liar was dropped | The disk. On four cores of its own, 2 runs of 3 had none, and an edit took up to 23 s to save. With the stores in memory all 4 had three |
 | `TestTheWebApp`: a backup was in doubt | The browser was cleared before a restored laptop had fetched an edit that only the browser had |
 | natlab's `one-edits`: the twin was not exposed | The other device had exposed it |
@@ -35,5 +35,5 @@ Now all that can be is compiled first, and the tests that only compute run after
 
 ## What still fails on a starved machine
 
-At loads of 450 to 680, where one step of a device took a second, the fleet's runs missed the promised 30 s in 5 of about 40, and a light device missed a storm's end once.
+At loads of 450 to 680, where one step of a device took a second, the fleet's runs missed the promised 30 s in 5 of about 50. Once three forgeries were logged by nobody, and once a light device missed a storm's end.
 Two tests of `server` stalled for over 16 s, and met the default limit on a handshake. These limits are the product's own, and were left.
