@@ -21,8 +21,10 @@ The letter gives the kind: **L** lost data or a false "synced", **S** security, 
 - [A large edit is late beside mailboxes that answer datagrams and take no connection](a-large-edit-is-late-beside-undialled-mailboxes.md)
 - [A removed device's late edit can still apply, and is then in doubt](a-late-edit-can-still-apply.md)
 - [What a lost device had left is never read once it is removed](a-lost-devices-left-edit-is-never-read.md)
+- [What a lost device left under keys that its remover never saw is not read](a-lost-devices-new-keys-are-not-read.md)
 - [Damage to both copies of an act or a seal cost more than was in them](a-lost-sector-can-cost-a-sole-device-more.md)
 - [After some 60 renewals, a newcomer is not told that it is suspended](a-newcomer-beyond-the-welcome-is-not-told.md)
+- [If a remover is lost before it reads, nobody reads the removed device's slots](a-remover-is-lost-before-it-reads.md)
 - [A keeper that is put back from a backup signs before it has caught up, and a sync can then miss an edit](a-restored-keeper-signs-before-it-has-caught-up.md)
 - [A removed device under new keys can fail a newcomer's `sync` for a week](a-thief-poses-as-a-stranger.md)
 - [A thief can use up a vault's identities](a-thief-uses-up-the-identities.md)
