@@ -54,6 +54,8 @@ type result struct {
 	Late      float64             `json:"timers_late_ms"`
 	DeviceCPU float64             `json:"devices_cpu_s"`
 	Counts    map[light.Count]int `json:"counts"`
+	// Offered is what the devices sent, for each 5 s from 10 s before the first return.
+	Offered light.Offered `json:"offered"`
 
 	examples []string
 }
@@ -68,7 +70,7 @@ func (r *result) take(t *light.Tally) {
 	r.Current, r.CurrentNoUDP, r.Stored = waits(t.ToCurrent), waits(t.ToCurrentNoUDP), waits(t.ToStored)
 	r.Holds = r.Current[1] <= 5 && r.Current[2] <= 30 && t.Counts[light.Behind] == 0
 	r.EachReturn = round(1000 * r.CPU / float64(max(1, t.Counts[light.Devices]-t.Counts[light.Standing])))
-	r.Late, r.Counts, r.examples = round(t.Late.Bound(0.99)), t.Counts, t.Examples
+	r.Late, r.Counts, r.Offered, r.examples = round(t.Late.Bound(0.99)), t.Counts, t.Offered, t.Examples
 }
 
 // served names the mailbox's counters that make up its work.
