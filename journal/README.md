@@ -97,6 +97,7 @@ To understand today's design, start with these:
 | | [the-keeper](the-keeper.md) | a pool that keeps itself: registration, probes, and telling a server's fault from the keeper's |
 | | [a-mailbox-in-batches](a-mailbox-in-batches.md) | fewer system calls and commits for each datagram |
 | | [what-a-mailbox-sheds](what-a-mailbox-sheds.md) | which work an overloaded mailbox drops first |
+| | [a-storm-that-ends](a-storm-that-ends.md) | why an overload feeds itself, and what ends it in a model |
 | | [a-server-at-home](a-server-at-home.md) | a daemon that runs its vault's own server |
 | | [relay-event-loop](relay-event-loop.md) | goroutines or epoll |
 | | [mailbox-store](mailbox-store.md), [mailbox-tail](mailbox-tail.md), [mailbox-signatures](mailbox-signatures.md) | the mailbox's commit, compaction and signing |
