@@ -70,6 +70,7 @@ Each of these has the argument why no program could do better, a second reading 
 
 ## Fixed
 
+- [A browser never asked the keeper, and was cut off once its servers had left](a-browser-never-asks-the-keeper.md)
 - [C1. `doctor` fails a peer that is about to answer](C1-doctor-judges-a-busy-peer-too-soon.md)
 - [C1. Two server tests fail on a busy machine](C1-server-tests-on-a-busy-machine.md)
 - [C1. The proxy's test counted the kernel's answer to a closed socket](C1-the-kernel-answers-a-closed-socket.md)

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/proto/serverlist"
 )
 
 var persistent = &keystead.Browser{Persistent: func() bool { return true }}
@@ -100,6 +101,17 @@ func TestMovesAndRecovers(t *testing.T) {
 	recovery := keystead.Recovery{PaperKey: paperKey, Name: "recovered", Passphrase: passphrase, AnySigner: true}
 	must(0, must(keystead.Recover(bounded(t), keystead.Options{Dir: "recovered"}, recovery, &backup)).Close())
 	has(t, reopen(t, "recovered"), "bank")
+}
+
+func TestTakesTheLaterEdition(t *testing.T) {
+	setup := keystead.Setup{Name: "phone", Passphrase: passphrase, Servers: []byte(os.Getenv("LIST"))}
+	v, _, err := keystead.Create(bounded(t), keystead.Options{Dir: "stranded"}, setup)
+	defer must(v, err).Close()
+	for ctx := bounded(t); strconv.FormatUint(must(serverlist.Parse(must(v.Servers()))).Serial, 10) != os.Getenv("SERIAL"); time.Sleep(100 * time.Millisecond) {
+		if err := v.Sync(ctx); ctx.Err() != nil {
+			t.Fatalf("it is still on its first edition: %v", err)
+		}
+	}
 }
 
 const files, fileSize = 10, 10 << 20

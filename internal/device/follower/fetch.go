@@ -74,11 +74,12 @@ func (f *Follower) fromServers(ctx context.Context, own *serverlist.List, server
 }
 
 func (f *Follower) fromPublisher(ctx context.Context, fetch servers.Fetch) (validator string, err error) {
-	if !transport.HasSockets {
-		return "", transport.ErrNoSockets
+	var via http.RoundTripper
+	if transport.HasSockets {
+		web := f.web()
+		defer web.CloseIdleConnections() // and any whose handshake has outlived its request
+		via = web
 	}
-	via := f.web()
-	defer via.CloseIdleConnections() // and any whose handshake has outlived its request
 	list, validator, err := publisher.FetchAny(ctx, via, fetch.URLs, fetch.Validator, editionTimeout)
 	if list != nil {
 		err = f.take(list)

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"time"
 
+	"keystead.example/keystead/internal/host/transport"
 	"keystead.example/keystead/internal/proto/serverlist"
 )
 
@@ -17,8 +18,16 @@ import (
 const maxValidator = 128
 
 // Fetch asks for the edition at url. It returns no list if the publisher says that the one with the
-// validator is still current. The validator that it returns is for the next call.
+// validator is still current. The validator that it returns is for the next call. A browser uses neither that nor via.
 func Fetch(ctx context.Context, via http.RoundTripper, url, validator string) (*serverlist.List, string, error) {
+	if !transport.HasSockets {
+		data, err := transport.BrowserGet(ctx, url, serverlist.MaxSize+1)
+		if err != nil {
+			return nil, "", err
+		}
+		list, err := serverlist.ParseEdition(data)
+		return list, "", err
+	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil, "", err
