@@ -167,6 +167,7 @@ To understand today's design, start with these:
 | | [the-last-sweep](the-last-sweep.md) | the seeds, cases and restores of 0.8.0 |
 | | [limits](limits.md) | each limit and each attacker, with the argument |
 | | [promises](promises.md) | checking the manual's promises from outside |
+| | [the-last-proof](the-last-proof.md) | browsers, gateways and a changing pool in one world, under faults |
 | | [the-manuals-promises](the-manuals-promises.md) | where the manual of 0.6.0 contradicted itself |
 | | [changed-tests](changed-tests.md) | the second check of each test that was changed |
 | Readings by models | [reading-version-2](reading-version-2.md) | the proofs, formats and cryptography of version 2 |
