@@ -18,7 +18,7 @@ var planted = []bug{
 	{"counter lease not saved", "vault/peering/rollback_counter.go", "rb.state.Lease = rb.counter + counterLease - 1\n\t\trb.tx.Mark(txn.State)", "_, _ = counterLease, txn.State"},
 	{"numbers compared without hashes", "vault/history/cover.go", "case s == nil && trust == Likely && t.Seq > c.top():", "case s == nil && t.Seq >= c.top():"},
 	{"attachments left out of synced", "vault/peering/acks.go", "&& (len(n.Chunks) == 0 ", "&& (true "},
-	{"divergence not flagged", "vault/peering/hearing.go", "ls.local.Graph.Lead(ls.atMost(p)) > 0; p.Apart ", "ls.local.Graph.Lead(ls.atMost(p)) > 1; p.Apart "},
+	{"divergence not flagged", "vault/peering/hearing.go", "ls.local.Graph.Lead(ls.atMost(p)) > 0); p.Apart ", "ls.local.Graph.Lead(ls.atMost(p)) > 1); p.Apart "},
 	{"swapped folder not noticed", "vault/peering/rollback.go", "\n\t\trb.heed(m.Head, m.Counter)", ""},
 	{"echo believed without its stamp", "vault/peering/hearing.go", "if !p.FalseEcho {", "if true {"},
 	{"act without a cause stored", "vault/trust/allowance.go", "case !ac.hasCause(rev):", "case false:"},

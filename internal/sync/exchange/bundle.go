@@ -36,8 +36,7 @@ func (x *Exchange) BeginBundle(all bool, receipts []format.Receipt, emit func(en
 	}
 	readers := x.replica.Peers.All()
 	if all || slices.ContainsFunc(readers, func(p *replica.Peer) bool { return p.Forgot }) {
-		readers = []*replica.Peer{peers.Asker(new(format.SignedStatement), nil)}
-		readers[0].Stranger = true
+		readers = []*replica.Peer{peers.Blank()}
 	}
 	for _, page := range x.replica.Meeting.ChainPages(readers) {
 		seal(page)

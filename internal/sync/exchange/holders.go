@@ -106,7 +106,7 @@ func (x *Exchange) TakeHoldersHint(t Token) (holders []*replica.Peer) {
 		return nil
 	}
 	if seq == x.replica.Graph().Top(author.ID) && !x.waitsForMore(author) {
-		author.WaitsFor = 0 // It has had this device's acknowledgement.
+		author.SetWaitsFor(0) // It has had this device's acknowledgement.
 	}
 	last := &x.note(author).hinted
 	if seq < last.seq || seq == last.seq && len(holders) <= len(last.holders) {
@@ -133,13 +133,13 @@ func (x *Exchange) spare(p *replica.Peer) {
 		if n.Pos > p.Spared && (n.Kind != format.Edit || n.Seq > x.note(p).vouched[n.Author]) {
 			return
 		}
-		p.Spared = max(p.Spared, n.Pos)
+		p.SetSpared(max(p.Spared, n.Pos))
 	}
 }
 
 // Unspare voids all that authors have said of a peer, as any statement of its own does.
 func (x *Exchange) Unspare(p *replica.Peer) {
-	p.Spared = 0
+	p.SetSpared(0)
 	clear(x.note(p).vouched)
 }
 

@@ -218,7 +218,7 @@ func (b *Mailbox) takeInheritedItem(in *inheritance) bool {
 		return !bad
 	}
 	writer := peers.Asker(in.offer.Stated, nil)
-	writer.Member = x.replica.Roster().Get(in.offer.Stated.Device)
+	writer.SetMember(x.replica.Roster().Get(in.offer.Stated.Device))
 	page, err := x.ReadPage(writer, in.item.ID, in.data)
 	if err != nil {
 		return false

@@ -78,7 +78,7 @@ func (o observer) Renewed() {
 	s := o.s
 	s.rival, s.round.newRound = rivalry{s: s}, true
 	for _, p := range s.peers.All {
-		p.Known.WaitsFor = 0 // Each identity counts from zero.
+		p.Known.SetWaitsFor(0) // Each identity counts from zero.
 	}
 	for _, l := range s.links.All {
 		if l.Box != nil {

@@ -123,7 +123,7 @@ func (s *Scheduler) readStored(m peer.Delivery, route string) *peer.Peer {
 		return p
 	}
 	if p.Known.TakeList(m.Letter, m.Stated); !s.clock.Within(p.SpokeAt, tuning.LiveFor) {
-		p.Known.Route = route
+		p.Known.SetRoute(route)
 	}
 	if was && (p.Known.NewsAt == s.clock.Wall || !longSilent()) {
 		s.peers.WaitsForNews(p) // It finds this device just as stale, until it reads an echo of this statement.
@@ -300,7 +300,7 @@ func (s *Scheduler) introduceSelf(p *peer.Peer) {
 	if p.Known.Stranger || !s.replica.Self().Paired() && !waits {
 		return
 	}
-	p.Known.Stranger = true
+	p.Known.NoteStranger()
 	if waits || p.Known.Stated.Row(s.replica.ID()) != nil {
 		s.round.newRound = true
 		s.peers.WaitsForNews(p)

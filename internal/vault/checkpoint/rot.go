@@ -8,7 +8,6 @@ import (
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/membership"
-	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/trust"
 	"keystead.example/keystead/internal/vault/txn"
 )
@@ -89,6 +88,6 @@ func (cs *Set) LegibleTips(s *format.SignedStatement) []format.Ref {
 // rereadFrontiers follows a change to what has rotted.
 func (cs *Set) rereadFrontiers() {
 	for _, p := range cs.peers.All() {
-		p.Frontier, p.Compared = cs.LegibleTips(p.Stated), peers.Compared{}
+		p.SetFrontier(cs.LegibleTips(p.Stated))
 	}
 }

@@ -20,7 +20,7 @@ const maxStrangers = 8
 func (lw *Meeting) NoteStranger(m *mail.Mail) bool {
 	if m.Sender != nil {
 		if p := lw.peers.Get(m.Sender.ID); p != nil && p.Stated.Row(lw.local.ID) != nil {
-			p.Forgot = true
+			p.NoteForgetting()
 			lw.tx.Mark(txn.State)
 		}
 		return false

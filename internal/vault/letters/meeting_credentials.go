@@ -40,7 +40,5 @@ func (lw *Meeting) AnswerCredentials(m *mail.Mail) []byte {
 	if m.Want != nil {
 		return lw.chainPageFor(m, false)
 	}
-	reader := peers.Asker(new(format.SignedStatement), nil)
-	reader.Stranger = true
-	return lw.envelopes.Seal(lw.replica.Enclose(new(format.Letter), lw.offers.UrgentActs([]*peers.Peer{reader}), nil), m.Key)
+	return lw.envelopes.Seal(lw.replica.Enclose(new(format.Letter), lw.offers.UrgentActs([]*peers.Peer{peers.Blank()}), nil), m.Key)
 }

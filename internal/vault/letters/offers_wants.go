@@ -34,12 +34,9 @@ func (of *Offers) LacksIn(stretch uint32) *format.Lacks {
 // TakeWants notes what a peer's latest letter asks for, and reports whether that has changed.
 func (of *Offers) TakeWants(p *peers.Peer, m *mail.Mail) (changed bool) {
 	wants := of.chunks.WantsOf(m.Letter)
-	changed = !slices.Equal(p.Wants, wants) || !slices.Equal(p.Hints, m.Marks)
-	if p.AsOf, p.Lacks = m.Stated.Counter, of.chunks.LackingIn(m.Letter); changed {
-		p.Wants, p.Hints = wants, m.Marks
-	}
-	if p.Unasking = 0; len(m.Want)+len(m.Marks)+len(p.Copies) == 0 && m.Lacks == nil && m.Stated.Holes == nil && !p.HasGap() && !of.listShowsLack(p) {
-		p.Unasking = m.Stated.Counter
+	changed = p.SetWants(m.Stated.Counter, wants, m.Marks, of.chunks.LackingIn(m.Letter))
+	if len(m.Want)+len(m.Marks)+len(p.Copies) == 0 && m.Lacks == nil && m.Stated.Holes == nil && !p.HasGap() && !of.listShowsLack(p) {
+		p.NoteUnasking()
 	}
 	rotted := slices.ContainsFunc(of.checkpoints.All(), func(k *checkpoint.Checkpoint) bool {
 		return len(wants) > 0 && of.checkpoints.StartsFrom(p, k) && slices.ContainsFunc(k.EssentialChunks(), func(h format.Hash) bool { return slices.Contains(wants, h) })
@@ -47,7 +44,7 @@ func (of *Offers) TakeWants(p *peers.Peer, m *mail.Mail) (changed bool) {
 	of.local.Tx.MarkIf(p.NoteRotted(rotted), txn.State)
 	// A copy of the peer may have made another statement under the same counter.
 	if bytes.Equal(m.Stated.Raw, p.Stated.Raw) && p.Lacks.Whole && !slices.ContainsFunc(wants, of.wanted.HoldsChunk) && (!p.Lacks.NoRoom || of.chunks.HeldOf(p.Lacks) == nil) {
-		p.Supplied = m.Stated.Counter
+		p.NoteSupplied()
 	} else {
 		of.peers.Unsate(p)
 	}

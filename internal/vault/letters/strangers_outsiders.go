@@ -71,7 +71,7 @@ func (sl *Strangers) TakeOutsiders(p *peers.Peer, m *mail.Mail) {
 	}
 	same := slices.Equal(said.Seen, p.Outsiders.Seen) && slices.Equal(said.Told, p.Outsiders.Told)
 	if !same && m.Stated != nil && m.Stated.Counter == p.Stated.Counter {
-		p.Outsiders = said
+		p.SetOutsiders(said)
 		sl.tx.Mark(txn.State | txn.Status)
 	}
 }

@@ -35,7 +35,8 @@ func (ak *Acks) NoteAcknowledgements(old *OldStore, statements map[format.Device
 		if s == nil {
 			continue
 		}
-		p.OldEdits, p.OldActs = max(ak.state.OldEdits-lacks(s), 0), ak.local.Pos
+		p.SetOldEdits(max(ak.state.OldEdits-lacks(s), 0))
+		p.SetOldActs(ak.local.Pos)
 		var digests []byte
 		for _, m := range ak.trust.Roster().Members {
 			for _, d := range s.Acknowledged(&old.Seal, lineage, m.ID) {
@@ -45,7 +46,7 @@ func (ak *Acks) NoteAcknowledgements(old *OldStore, statements map[format.Device
 		ak.tx.Put(kv.Meta, acknowledgedKey(p.ID), digests)
 		for a := range ak.trust.All() {
 			if s.Roster != ak.trust.Roster().Digest && !s.Reaches(a.Ref()) {
-				p.OldActs = min(p.OldActs, a.Pos-1)
+				p.SetOldActs(min(p.OldActs, a.Pos-1))
 			}
 		}
 	}

@@ -57,7 +57,7 @@ func (al *Alarms) ShowsBranch(p *peers.Peer) bool {
 // second branch has outgrown the first, statements of it only seem to be ahead.
 func (al *Alarms) RememberBranch(p *peers.Peer) {
 	if tips := history.Of(p.Frontier, p.ID); al.seals.ShowBranch(p.ID, tips) && !al.findings.Raised(findings.Equivocation, p.ID) {
-		p.Confessed = tips
+		p.SetConfessed(tips)
 	}
 }
 
@@ -74,5 +74,5 @@ func (al *Alarms) ReportBranch(p *peers.Peer) {
 			al.Equivocated(p.ID) // It has the proof, which it may have passed over while joining.
 		}
 	}
-	p.Confessed = nil
+	p.SetConfessed(nil)
 }

@@ -23,13 +23,13 @@ func (al *Alarms) NoteAsks(p *peers.Peer) {
 	if p.Asks || p.Echoed == 0 || p.Stated.Restored || p.Stated.Outdated() || p.Stated.Roster != al.trust.Roster().Digest {
 		return
 	}
-	p.Asks = len(slices.DeleteFunc(al.checkpoints.BasesOf(p), func(k *checkpoint.Checkpoint) bool { return k.Unused })) == len(p.Stated.Bases)
+	p.SetAsks(len(slices.DeleteFunc(al.checkpoints.BasesOf(p), func(k *checkpoint.Checkpoint) bool { return k.Unused })) == len(p.Stated.Bases))
 }
 
 // forgetAsks follows an approval or a roll. This device may have been out until then, unknown to itself.
 func (al *Alarms) forgetAsks() {
 	for _, p := range al.peers.All() {
-		p.Asks = false
+		p.SetAsks(false)
 	}
 }
 

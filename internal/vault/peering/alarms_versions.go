@@ -16,7 +16,7 @@ import (
 // NoteLater notes the version that a peer's letter had. Its envelope proves that it is the peer's.
 func (al *Alarms) NoteLater(p *peers.Peer, version uint8) {
 	if version > p.Wrote {
-		p.Wrote = version
+		p.SetWrote(version)
 		al.tx.Mark(txn.State | txn.Records)
 		al.NoteVersions()
 	}
@@ -25,7 +25,7 @@ func (al *Alarms) NoteLater(p *peers.Peer, version uint8) {
 // NoteBody notes the version that the header of a stored edit gives for its plaintext.
 func (al *Alarms) NoteBody(n *history.Node) {
 	if p := al.peers.Get(n.Author); p != nil && n.BodyVersion > max(p.WroteBody, codec.Version) {
-		p.WroteBody = n.BodyVersion
+		p.SetWroteBody(n.BodyVersion)
 		al.NoteVersions()
 	}
 }
@@ -35,7 +35,7 @@ func (al *Alarms) NoteVersions() {
 	var standing []string
 	for _, p := range al.peers.All() {
 		if al.trust.BeganOld() && p.Stated.Roster == al.trust.Roster().Digest {
-			p.OldActs = al.local.Pos
+			p.SetOldActs(al.local.Pos)
 		}
 		f := findings.Finding{Kind: findings.Outdated, Devices: []format.DeviceID{p.ID}}
 		if peers.WroteLater(p) {

@@ -24,14 +24,8 @@ func (ct *Contact) InTouch() bool {
 	return ct.peers.Any(func(p *peers.Peer) bool { return p.Statement != nil && ct.local.Recent(p.Arrived) })
 }
 
-// Compare is asked for many times in each step, so it remembers its answer.
-func (ct *Contact) Compare(p *peers.Peer) *peers.Compared {
-	s := &p.Compared
-	if s.Stated != p.Stated || s.Changes != ct.local.Changes {
-		*s = peers.Compared{Stated: p.Stated, Changes: ct.local.Changes, Lacks: !ct.local.Graph.HoldsAll(p.Frontier), Excess: ct.local.Graph.Lead(p.Frontier) > 0}
-	}
-	return s
-}
+// Compare says how a peer's history compares with this device's.
+func (ct *Contact) Compare(p *peers.Peer) *peers.Compared { return ct.peers.Compare(p) }
 
 // MustFetchFrom reports whether the peer holds revisions that this device lacks.
 func (ct *Contact) MustFetchFrom(p *peers.Peer) bool {

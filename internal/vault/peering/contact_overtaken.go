@@ -16,7 +16,7 @@ const maxOvertaken = 8
 
 // NoteOvertaken takes a statement that does not count, or no longer does. It reports whether there is something new to save.
 func (ct *Contact) NoteOvertaken(p *peers.Peer, s *format.SignedStatement) bool {
-	p.Overtaken = slices.DeleteFunc(p.Overtaken, ct.mayHold)
+	p.DropOvertaken(ct.mayHold)
 	row := s.Row(p.ID)
 	if row == nil || s.Outdated() || s.Counter <= p.Disowned {
 		return false
@@ -29,8 +29,7 @@ func (ct *Contact) NoteOvertaken(p *peers.Peer, s *format.SignedStatement) bool 
 	if ct.AwaitsOvertaken(p) {
 		tips = append(p.Overtaken, tips...)
 	}
-	p.Overtaken, p.OvertakenAt = tips[max(len(tips)-maxOvertaken, 0):], ct.local.Wall
-	p.OvertakenIn = max(p.OvertakenIn, s.Counter)
+	ct.peers.SetOvertaken(p, tips[max(len(tips)-maxOvertaken, 0):], s.Counter)
 	return true
 }
 

@@ -37,20 +37,15 @@ func (ls *Listener) Observe(m *mail.Mail, s *format.SignedStatement) {
 	if slices.ContainsFunc(frontier, ls.checkpoints.LiesInRot) {
 		return // It cannot be compared yet. The peer's next one will be.
 	}
-	p.Incomplete = incomplete
 	ls.traceExchange(p, s.Counter, frontier)
 	moved := !slices.Equal(frontier, p.Frontier) || s.Roster != p.Stated.Roster || s.Restored != p.Stated.Restored || s.IsPersistent() != p.Stated.IsPersistent() ||
 		!slices.Equal(s.Bases, p.Stated.Bases) || !slices.Equal(s.Uses, p.Stated.Uses) || !slices.Equal(s.Holes, p.Stated.Holes)
-	if moved || ls.local.Since(p.NewsAt) > time.Hour {
-		p.News, p.NewsAt = s.Counter, ls.local.Wall
-	}
-	if ls.peers.Regressed(p.Frontier, frontier) {
-		p.Twin, p.TwinAt = ls.local.Graph.SharedTips(p.Stated.Statement.Frontier(), frontier), ls.local.Wall
-	}
+	ls.peers.NoteSuccession(p, s.Counter, frontier, moved)
 	ls.alarms.RememberBranch(p)
 	ls.contact.NoteOvertaken(p, p.Stated)
 	otherGaps := !sameGaps(p.Stated, s)
-	p.Stated, p.Frontier, p.Statement, p.Arrived = s, frontier, s.Raw, ls.local.Wall
+	p.SetStated(s, frontier, incomplete)
+	ls.peers.NoteArrival(p)
 	if otherGaps {
 		ls.peers.Unsate(p)
 	}
@@ -66,11 +61,11 @@ func (ls *Listener) Observe(m *mail.Mail, s *format.SignedStatement) {
 	ls.observer.Unsaved(moved)
 	ls.observer.Heard(p, moved)
 	if row := s.Row(ls.local.ID); row != nil {
-		p.Stranger, p.Forgot = false, false
+		p.NoteKnowing()
 		ls.hearOfSelf(p, row)
 	}
 	known := p.Apart && !moved
-	if p.Apart = !ls.local.Graph.HoldsAll(frontier) && ls.local.Graph.Lead(ls.atMost(p)) > 0; p.Apart {
+	if p.SetApart(!ls.local.Graph.HoldsAll(frontier) && ls.local.Graph.Lead(ls.atMost(p)) > 0); p.Apart {
 		ls.diverged(p, known)
 	} else if p.Incomplete {
 		ls.peers.DeferComparison(p)
@@ -79,7 +74,7 @@ func (ls *Listener) Observe(m *mail.Mail, s *format.SignedStatement) {
 
 // diverged flags that a peer's history and this device's each had something that the other lacked.
 func (ls *Listener) diverged(p *peers.Peer, known bool) {
-	p.Diverged, p.DivergedAt, p.Deferred = p.Stated.Counter, ls.rollback.Counter()+1, nil
+	p.TellDivergence(ls.rollback.Counter() + 1)
 	// Two devices that cannot merge yet must not answer each other's word of it for ever.
 	if ls.tx.Mark(txn.Statement); !known {
 		ls.observer.Diverged()
@@ -101,14 +96,15 @@ func (ls *Listener) hearOfSelf(p *peers.Peer, row *format.Row) {
 			ls.local.Acked = max(ls.local.Acked, n.Pos)
 		}
 	}
-	if row.Diverged != 0 && row.Diverged != p.Told {
-		p.Told = row.Diverged
+	if p.NoteTold(row.Diverged) {
 		ls.findings.Report(findings.Finding{Kind: findings.Diverged, Devices: []format.DeviceID{p.ID}})
 	}
 	notOurs := func(s Issued) bool { return s.Counter == row.Echo && s.Time != row.EchoTime }
 	if row.Echo > ls.rollback.Counter() || slices.ContainsFunc(ls.rollback.Recent(), notOurs) {
 		// A stamp is short, so a peer gets one guess. An honest one is never wrong.
-		p.FalseEcho = p.FalseEcho || row.EchoStamp != ls.stamp(row.Echo, row.EchoTime)
+		if row.EchoStamp != ls.stamp(row.Echo, row.EchoTime) {
+			p.NoteFalseEcho()
+		}
 		if !p.FalseEcho {
 			ls.rollback.TrustPairingOf(p)
 			ls.rollback.MetCounter(row.Echo)
@@ -116,7 +112,7 @@ func (ls *Listener) hearOfSelf(p *peers.Peer, row *format.Row) {
 		return
 	}
 	if ls.echoed(p, row.Echo, row.EchoTime) && ls.local.Since(p.Heard) < time.Minute {
-		p.Skew, p.Measured = p.Stated.Time-ls.local.Wall, true
+		p.SetSkew(p.Stated.Time-ls.local.Wall, true)
 	}
 }
 
@@ -126,11 +122,9 @@ func (ls *Listener) echoed(p *peers.Peer, counter uint64, signed int64) bool {
 	if counter <= p.Echoed {
 		return false
 	}
-	p.Echoed, p.Heard = counter, min(max(signed, 0), LastPrintable)
+	p.NoteEcho(counter, min(max(signed, 0), LastPrintable))
 	ls.observer.Echoed(p)
-	if p.Echoed >= p.DivergedAt {
-		p.Diverged = 0
-	}
+	p.EndTelling()
 	if !ls.contact.Overdue(p) && ls.findings.ResolveLazily(findings.Stale, p.ID) {
 		ls.observer.Unsaved(true)
 	}
@@ -145,7 +139,7 @@ const LastPrintable = 253402214400000
 func (ls *Listener) Unchanged(p *peers.Peer, heard Issued) {
 	ls.echoed(p, heard.Counter, heard.Time)
 	ls.traceExchange(p, p.Stated.Counter, p.Frontier)
-	p.Arrived = ls.local.Wall
+	ls.peers.NoteArrival(p)
 	ls.tx.Mark(txn.Status)
 	ls.observer.Unsaved(false)
 }

@@ -22,9 +22,7 @@ func (ls *Listener) NoteCopies(p *peers.Peer, m *mail.Mail, before []format.Ref)
 		return
 	}
 	if m.Disowned > p.Disowned && m.Disowned < s.Counter {
-		if p.Disowned = m.Disowned; p.OvertakenIn <= p.Disowned {
-			p.Overtaken = nil
-		}
+		p.Disown(m.Disowned)
 		ls.tx.Mark(txn.State | txn.Status)
 	}
 	if m.Copy == 0 || s.Counter <= ls.accountedFor(p) {
@@ -38,25 +36,26 @@ func (ls *Listener) NoteCopies(p *peers.Peer, m *mail.Mail, before []format.Ref)
 
 func (ls *Listener) noteCopy(p *peers.Peer, next peers.Copy, s *format.SignedStatement, before []format.Ref) {
 	if len(p.Copies) == 0 {
-		p.Copies = []peers.Copy{{Holds: before}, {Number: next.Number, Holds: before}}
+		p.SetCopies([]peers.Copy{{Holds: before}, {Number: next.Number, Holds: before}})
 		ls.findings.Report(findings.Finding{Kind: findings.Copied, Devices: []format.DeviceID{p.ID}})
 		ls.tx.Mark(txn.State)
 	}
 	i := slices.IndexFunc(p.Copies, func(c peers.Copy) bool { return c.Number == next.Number })
 	if i < 0 && (p.Copies[0].Number == 0 || len(p.Copies) == maxCopies) {
-		p.Copies = p.Copies[1:]
+		p.SetCopies(p.Copies[1:])
 	}
 	if i >= 0 {
 		if p.Copies[i].Counter >= next.Counter {
 			return
 		}
-		before, p.Copies = p.Copies[i].Holds, slices.Concat(p.Copies[:i], p.Copies[i+1:])
+		before = p.Copies[i].Holds
+		p.SetCopies(slices.Concat(p.Copies[:i], p.Copies[i+1:]))
 	}
 	// Gaps and holes are weighed only in the peer's latest statement, so one that has any adds nothing here.
 	if next.Holds = ls.checkpoints.LegibleTips(s); !peers.Asker(s, nil).HasAllItNames() {
 		next.Holds = ls.peers.Common(next.Holds, before)
 	}
-	p.Copies = append(p.Copies, next)
+	p.SetCopies(append(p.Copies, next))
 	ls.tx.Mark(txn.Status)
 	ls.observer.Unsaved(!slices.Equal(next.Holds, before))
 }
@@ -75,7 +74,7 @@ func (ls *Listener) forgetCopies(p *peers.Peer) {
 	if len(p.Copies) == 0 || slices.ContainsFunc(p.Copies, func(c peers.Copy) bool { return c.Counter > ls.accountedFor(p) }) {
 		return
 	}
-	p.Copies = nil
+	p.SetCopies(nil)
 	ls.findings.Withdraw(findings.Copied, p.ID)
 	ls.tx.Mark(txn.State | txn.Status | txn.Upkeep)
 }

@@ -12,7 +12,7 @@ import (
 func (ls *Listener) NoteRelease(p *peers.Peer, m *mail.Mail) {
 	latest := m.Stated != nil && m.Stated.Counter == p.Stated.Counter
 	if latest && m.Release != p.Release && format.CheckName(m.Release) == nil {
-		p.Release = m.Release
+		p.SetRelease(m.Release)
 		ls.tx.Mark(txn.Status)
 		ls.observer.Unsaved(true)
 	}
@@ -21,7 +21,7 @@ func (ls *Listener) NoteRelease(p *peers.Peer, m *mail.Mail) {
 // NoteHandovers keeps what a letter with a peer's latest statement says of its edition's key.
 func (ls *Listener) NoteHandovers(p *peers.Peer, m *mail.Mail) {
 	if m.Stated != nil && m.Stated.Counter == p.Stated.Counter && m.Handovers != p.Handovers {
-		p.Handovers = m.Handovers
+		p.SetHandovers(m.Handovers)
 		ls.observer.Unsaved(true)
 	}
 }

@@ -22,7 +22,7 @@ func (ls *Listener) atMost(p *peers.Peer) []format.Ref {
 // FinishComparisons flags the divergence that a peer's statements turn out to have shown.
 func (ls *Listener) FinishComparisons(p *peers.Peer) {
 	apart := false
-	p.Deferred = slices.DeleteFunc(p.Deferred, func(c peers.Comparison) bool {
+	p.DropDeferred(func(c peers.Comparison) bool {
 		if !ls.trust.Complete(c.Stated) {
 			return false
 		}

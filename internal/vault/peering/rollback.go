@@ -134,7 +134,7 @@ func (rb *Rollback) leap(counter uint64, putBack bool) {
 // awaitRefill makes the device restored as of its next statement. Answers to a refill that began in this run still count.
 func (rb *Rollback) awaitRefill() {
 	for _, p := range rb.peers.All() {
-		p.Refills = rb.leapt && rb.local.IsRestored() && rb.Refills(p)
+		p.SetRefills(rb.leapt && rb.local.IsRestored() && rb.Refills(p))
 	}
 	if !rb.local.IsRestored() {
 		rb.state.Newcomers = nil

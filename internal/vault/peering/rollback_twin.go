@@ -32,7 +32,7 @@ func (rb *Rollback) Twin() *peers.Peer {
 	}
 	rb.trust.Complete(s)
 	twin := peers.Asker(s, t.Marks)
-	twin.Member = rb.trust.Self()
+	twin.SetMember(rb.trust.Self())
 	return twin
 }
 

@@ -173,12 +173,6 @@ type Kept struct {
 	Short []byte `cbor:"32,keyasint,omitempty"`
 }
 
-// NoteRotted sets Rotted, and reports whether that has changed it.
-func (p *Peer) NoteRotted(rotted bool) (changed bool) {
-	changed, p.Rotted = p.Rotted != flag(rotted), flag(rotted)
-	return changed
-}
-
 // flag is a bool under a key that releases 0.4.0 to 0.6.0 gave to a number, OldActs. That is read as false.
 type flag bool
 

@@ -24,8 +24,8 @@ func (r *Replica) listPeers() {
 				admitted = append(admitted, p)
 			}
 		}
-		if p.Member = m; p.Incomplete && r.trust.Complete(p.Stated) {
-			p.Frontier, p.Compared, p.Incomplete = r.checkpoints.LegibleTips(p.Stated), peers.Compared{}, false
+		if p.SetMember(m); p.Incomplete && r.trust.Complete(p.Stated) {
+			p.SetStated(p.Stated, r.checkpoints.LegibleTips(p.Stated), false)
 		}
 		all = append(all, p)
 	}
@@ -41,15 +41,13 @@ func (r *Replica) listPeers() {
 }
 
 func (r *Replica) newPeer(id format.DeviceID) *peers.Peer {
-	p := &peers.Peer{Kept: r.state.Peers[id], Stated: new(format.SignedStatement)}
-	if p.Kept == nil {
-		p.Kept = &peers.Kept{Known: r.local.Wall, Arrived: r.local.Wall}
-		r.state.Peers[id] = p.Kept
+	p, isNew := r.state.Peer(id, r.local.Wall)
+	if isNew {
 		r.boxes.ForgetUnownedSlots()
 	}
 	r.peers.ExpandStored(p.Kept)
 	if s, err := format.ParseStatement(r.self.Vault, p.Statement); err == nil {
-		p.Stated, p.Frontier, p.Incomplete = s, r.checkpoints.LegibleTips(s), len(s.Retired) > 0
+		p.SetStated(s, r.checkpoints.LegibleTips(s), len(s.Retired) > 0)
 	}
 	return p
 }

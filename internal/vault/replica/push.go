@@ -77,7 +77,7 @@ func (r *Replica) TakePush(envelope []byte) (sender format.DeviceID, err error) 
 	plain := m.Purpose == format.Tell && len(m.Acts)+len(m.Chunks)+len(m.Gossip) == 0 && !slices.ContainsFunc(m.ParsedRevisions, notEdit)
 	if plain && m.Stated != nil && m.Sender.Paired() && r.Vet(m, false) {
 		if p := r.Take(m); p != nil && m.Progress {
-			p.Route = "push"
+			p.SetRoute("push")
 		}
 	}
 	return m.Sender.ID, errors.Join(m.Refused...)

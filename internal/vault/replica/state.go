@@ -76,20 +76,9 @@ func (r *Replica) nextPos() uint64 {
 	return r.state.Pos
 }
 
-// worthShortening is the size up to which a statement is stored as it is. That keeps a peer's state under 1 KiB.
-const worthShortening = 640
-
 // storedState returns the state as it goes to disk.
 func (r *Replica) storedState() *state {
 	stored := r.state
-	stored.Peers = make(map[format.DeviceID]*peers.Kept, len(r.state.Peers))
-	for id, kept := range r.state.Peers {
-		stored.Peers[id] = kept
-		if p := r.peers.Get(id); p != nil && len(p.Stated.Raw) > worthShortening && r.peers.Shorten(p) != nil {
-			short := *kept
-			short.Statement, short.Short = nil, p.Shortened.Short
-			stored.Peers[id] = &short
-		}
-	}
+	stored.StoredPeers = r.peers.ForDisk(r.state.StoredPeers)
 	return &stored
 }

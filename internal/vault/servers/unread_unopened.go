@@ -14,7 +14,7 @@ import (
 // NoteUnopened notes that a mailbox has a peer's statement which this device cannot open.
 func (dp *Unread) NoteUnopened(id format.DeviceID, counter uint64) {
 	if p := dp.peers.Get(id); p != nil && counter > max(p.Unopened, p.Stated.Counter) {
-		p.Unopened, p.UnopenedAt = counter, dp.local.Wall
+		dp.peers.NoteUnopened(p, counter)
 		dp.tx.Mark(txn.Status)
 		dp.observer.Unsaved(true)
 	}
@@ -25,7 +25,7 @@ func (dp *Unread) NoteUnopened(id format.DeviceID, counter uint64) {
 func (dp *Unread) NoteForgetful(p *peers.Peer, place crypt.Secret, counter, next uint64) {
 	// Nothing proves whose slot it is, and at an earlier address a removed device can write one.
 	if current, _ := dp.places.Rendezvous(); place == current && counter != p.Forgetful {
-		p.Forgetful, p.ForgetfulAt = counter, next
+		p.NoteForgetful(counter, next)
 		dp.tx.Mark(txn.Status)
 		dp.observer.Unsaved(true)
 	}

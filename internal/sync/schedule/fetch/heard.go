@@ -59,7 +59,7 @@ func (dn *Downloader) Spoke(p *peer.Peer, from link.Contact) {
 		p.Via = src
 	}
 	if p.Known.Route == "" || !dn.clock.Within(p.SpokeAt, tuning.LiveFor) || from.Link.Role == wire.Direct {
-		p.Known.Route = from.Link.Role.String()
+		p.Known.SetRoute(from.Link.Role.String())
 	}
 	if p.Presence != peer.Here {
 		p.StalledAt = 0

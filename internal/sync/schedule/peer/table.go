@@ -82,7 +82,7 @@ func (t *Table) Expect(p *Peer) {
 // WaitsForNews notes that a peer must hear this device's next statement, if need be by mailbox.
 func (t *Table) WaitsForNews(p *Peer) {
 	t.replica.Statements.Outdate()
-	p.Known.WaitsFor = t.replica.Rollback.Counter() + 1
+	p.Known.SetWaitsFor(t.replica.Rollback.Counter() + 1)
 	t.replica.Touch()
 	if p.Presence != Here {
 		t.links.ReviewBoxes(tuning.Gather)
