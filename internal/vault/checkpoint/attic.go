@@ -98,7 +98,7 @@ func (at *Attic) StoredBesides(k *Checkpoint, pieces []format.Hash) []format.Has
 	return at.local.StoredOf(slices.DeleteFunc(pieces, func(h format.Hash) bool { return own[h] }))
 }
 
-func AtticContext(vault format.Hash) format.Hash { return format.Sum("attic", vault[:]) }
+func atticContext(vault format.Hash) format.Hash { return format.Sum("attic", vault[:]) }
 
 func (at *Attic) Store(e *Erasure) { at.StoreFrom(e, at.age()) }
 
@@ -108,7 +108,7 @@ func (at *Attic) StoreFrom(e *Erasure, age int64) {
 	}
 	var sealed [][]byte
 	for _, part := range e.Parts {
-		data, err := at.seal(at.trust.Roster().Paper.Identity, AtticContext(at.local.Vault), format.Encode(part))
+		data, err := at.seal(at.trust.Roster().Paper.Identity, atticContext(at.local.Vault), format.Encode(part))
 		at.local.Tx.Fail(err)
 		sealed = append(sealed, data)
 	}
@@ -153,7 +153,7 @@ func OpenAtticFile(vault format.Hash, paper *crypt.Author, data []byte) (erased 
 	}
 	for _, data := range sealed {
 		var part []kv.Write
-		data, failure := paper.Open(AtticContext(vault), data)
+		data, failure := paper.Open(atticContext(vault), data)
 		if failure == nil {
 			failure = format.Decode(data, &part)
 		}

@@ -28,7 +28,7 @@ func NewHistory(store *local.Store, span uint64, age func() int64) *History {
 	h.Seals = trust.NewSeals(store, h.Trust)
 	h.Peers = peers.NewList(store, h.Trust, h.Seals)
 	h.Carried = carried.New(store, h.Trust)
-	h.Checkpoints = NewSet(store, h.Findings, h.Trust, h.Seals, h.Peers, span)
+	h.Checkpoints = newSet(store, h.Findings, h.Trust, h.Seals, h.Peers, span)
 	h.Attic = &Attic{local: store, trust: h.Trust, peers: h.Peers, checkpoints: h.Checkpoints, age: age, seal: store.Seal}
 	h.Lineage = &Lineage{local: store, trust: h.Trust, seals: h.Seals, peers: h.Peers, checkpoints: h.Checkpoints, carried: h.Carried}
 	return h

@@ -30,8 +30,8 @@ type Set struct {
 	readMore            map[[2]format.Hash]bool // the answers of ReadSealsMissedBy
 }
 
-// NewSet returns an empty set. span is as for history.Span.
-func NewSet(store *local.Store, found *findings.List, acts *trust.Acts, sealed *trust.Seals, others *peers.List, span uint64) *Set {
+// newSet returns an empty set. span is as for history.Span.
+func newSet(store *local.Store, found *findings.List, acts *trust.Acts, sealed *trust.Seals, others *peers.List, span uint64) *Set {
 	return &Set{local: store, findings: found, trust: acts, seals: sealed, peers: others, span: span}
 }
 

@@ -251,7 +251,7 @@ func (aw *Background) adoptAside(turn txn.Turn) {
 	}) || k == nil {
 		return
 	}
-	found := aw.checker.CompareAside(turn, k)
+	found := aw.checker.compareAside(turn, k)
 	var next *mergedAhead
 	if from != nil {
 		next = aw.mergeAhead(turn, from)

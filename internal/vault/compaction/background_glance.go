@@ -35,7 +35,7 @@ func (aw *Background) Glance(turn txn.Turn, narrow records.Narrow, read func(*re
 	}
 	guarded(func() {
 		// Only the merged records lead to a checkpoint for a purge whose author has written none.
-		if done = aw.local.Pos == pos && aw.current.State() == nil && !aw.usesUnchecked() && !slices.ContainsFunc(state.Purges(), aw.summaries.IsOrphan); done {
+		if done = aw.local.Pos == pos && aw.current.State() == nil && !aw.usesUnchecked() && !slices.ContainsFunc(state.Purges(), aw.summaries.isOrphan); done {
 			aw.current.ShowOnce(state, read)
 			aw.glance = glance{true, state, pos, aw.work.epoch}
 		}

@@ -22,14 +22,14 @@ func (aw *Background) BeginCheckpoint() {
 func (aw *Background) writeCheckpointAside(turn txn.Turn) {
 	var state *records.State
 	turn(func() {
-		if _, may := aw.summaries.MayWriteCheckpoint(); may && aw.current.Merged() && aw.current.Unreadable() == 0 && !aw.current.State().Newer() {
+		if _, may := aw.summaries.mayWriteCheckpoint(); may && aw.current.Merged() && aw.current.Unreadable() == 0 && !aw.current.State().Newer() {
 			state = aw.current.State()
 		}
 	})
 	var d *Draft
 	if state != nil {
 		aw.horizon.FindPurgesAside(turn)
-		d = aw.summaries.BeginDraft(turn, state)
+		d = aw.summaries.beginDraft(turn, state)
 	}
 	const rounds = 3 // Each has less to do, unless edits come faster than they are sealed.
 	for range rounds {

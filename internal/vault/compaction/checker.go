@@ -143,9 +143,9 @@ func (ch *Checker) mayRestOnFalsehood(k *checkpoint.Checkpoint) bool {
 	})
 }
 
-// CompareAside returns nil in all but that plain case, and check then starts afresh. If the history is not
+// compareAside returns nil in all but that plain case, and check then starts afresh. If the history is not
 // stored and nothing came before, as in a folder that erased while locked, there is only the snapshot to read.
-func (ch *Checker) CompareAside(turn txn.Turn, k *checkpoint.Checkpoint) *checkpoint.Match {
+func (ch *Checker) compareAside(turn txn.Turn, k *checkpoint.Checkpoint) *checkpoint.Match {
 	m := new(checkpoint.Match)
 	var edits []*history.Node
 	var whole, plain bool

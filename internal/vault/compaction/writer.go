@@ -76,8 +76,8 @@ func addSummary(h *format.Header, made map[format.Hash][]byte, old *legacy.Merge
 // attachmentPatience is how long one that no purge calls for waits for an attachment.
 const attachmentPatience = local.Day
 
-// MayWriteCheckpoint also settles on a key to write under, and returns the seals that the checkpoint will not wait for.
-func (sw *Writer) MayWriteCheckpoint() (overdue []*history.Node, may bool) {
+// mayWriteCheckpoint also settles on a key to write under, and returns the seals that the checkpoint will not wait for.
+func (sw *Writer) mayWriteCheckpoint() (overdue []*history.Node, may bool) {
 	sw.replica.Review()
 	if sw.replica.Writable() != nil || sw.peers.Outdated() || !sw.CheckpointDue() || sw.local.Restored != 0 || sw.carried.HandingOver() {
 		return nil, false
@@ -101,7 +101,7 @@ func (sw *Writer) MayWriteCheckpoint() (overdue []*history.Node, may bool) {
 
 // WriteCheckpoint uses a draft that was made ahead, if there is one and it fits.
 func (sw *Writer) WriteCheckpoint(ahead *Draft) {
-	overdue, may := sw.MayWriteCheckpoint()
+	overdue, may := sw.mayWriteCheckpoint()
 	if !may {
 		return
 	}
@@ -187,7 +187,7 @@ func (sw *Writer) DraftCheckpoint(s *Scope) (format.Header, map[format.Hash][]by
 	}
 	d := s.draft
 	if d == nil || d.of != state || d.Sealer.Key() != sw.replica.WritingKey() {
-		d = sw.BeginDraft(txn.AtOnce, state)
+		d = sw.beginDraft(txn.AtOnce, state)
 	}
 	packed := d.Packing.Finish()
 	sealed := d.Sealer.Seal(packed.Pieces)

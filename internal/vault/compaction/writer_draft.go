@@ -14,8 +14,8 @@ type Draft struct {
 	Sealer  *content.Sealer
 }
 
-// BeginDraft returns a draft that will reuse the chunks of the snapshots in use, which peers have already.
-func (sw *Writer) BeginDraft(turn txn.Turn, state *records.State) (d *Draft) {
+// beginDraft returns a draft that will reuse the chunks of the snapshots in use, which peers have already.
+func (sw *Writer) beginDraft(turn txn.Turn, state *records.State) (d *Draft) {
 	var portions [][]format.Hash
 	turn(func() {
 		d = &Draft{state, state.BeginPacking(), content.NewSealer(sw.local.Vault, sw.keys.Keyring, sw.replica.WritingKey(), sw.rand)}

@@ -13,7 +13,7 @@ import (
 
 // AdoptPurges makes a checkpoint due here for a purge whose author has written none. The records must be merged.
 func (sw *Writer) AdoptPurges() {
-	if sw.local.Purge == 0 && slices.ContainsFunc(sw.current.State().Purges(), sw.IsOrphan) {
+	if sw.local.Purge == 0 && slices.ContainsFunc(sw.current.State().Purges(), sw.isOrphan) {
 		sw.local.Purge = sw.local.Pos
 		sw.tx.Mark(txn.Upkeep)
 		sw.observer.CheckpointDue()
@@ -52,9 +52,9 @@ func (sw *Writer) lacksCheckpoint(purge records.Origin) bool {
 	return n != nil && !n.Local && !sw.unfinished.IsHidden(n) && !slices.ContainsFunc(sw.checkpoints.Usable(), func(k *checkpoint.Checkpoint) bool { return k.MayCover(n) })
 }
 
-// IsOrphan reports whether a purge's checkpoint is no longer expected. A device that has one to give is waited
+// isOrphan reports whether a purge's checkpoint is no longer expected. A device that has one to give is waited
 // for only while it speaks: it may have left for good with part of that unsent.
-func (sw *Writer) IsOrphan(purge records.Origin) bool {
+func (sw *Writer) isOrphan(purge records.Origin) bool {
 	if !sw.lacksCheckpoint(purge) {
 		return false
 	}

@@ -119,8 +119,8 @@ func (cr *Current) DoubtsOld(ref format.Ref) bool {
 	return cr.oldMerged != nil && cr.oldMerged.Doubts(ref) && !cr.HasOld(ref)
 }
 
-// MayBeInSealHole reports whether a revision is of version 1, and may be in a seal that is held only as a link.
-func (cr *Current) MayBeInSealHole(ref format.Ref) bool {
+// mayBeInSealHole reports whether a revision is of version 1, and may be in a seal that is held only as a link.
+func (cr *Current) mayBeInSealHole(ref format.Ref) bool {
 	if !cr.trust.BeganOld() || cr.local.Graph.Holds(ref) || cr.HasOld(ref) {
 		return false
 	}

@@ -9,8 +9,8 @@ import (
 	"keystead.example/keystead/internal/vault/records"
 )
 
-// SoundPieces joins those pieces of a snapshot that some chunks still have whole. Other chunks are passed over.
-func (rd *Replayer) SoundPieces(chunks []format.Hash) []byte {
+// soundPieces joins those pieces of a snapshot that some chunks still have whole. Other chunks are passed over.
+func (rd *Replayer) soundPieces(chunks []format.Hash) []byte {
 	return JoinSound(chunks, func(h format.Hash) []byte {
 		sealed, _ := rd.chunks.Read(h) // It then does not open.
 		part, _ := rd.keys.Open(rd.SnapshotContext(), sealed)
@@ -18,7 +18,7 @@ func (rd *Replayer) SoundPieces(chunks []format.Hash) []byte {
 	})
 }
 
-// JoinSound is SoundPieces for any store. open returns a chunk's plaintext, or nil.
+// JoinSound is soundPieces for any store. open returns a chunk's plaintext, or nil.
 func JoinSound(chunks []format.Hash, open func(format.Hash) []byte) (snapshot []byte) {
 	var piece []byte
 	for _, h := range chunks {
@@ -47,10 +47,10 @@ func (rd *Replayer) ReplaySound(checkpoints []*checkpoint.Checkpoint, nodes []*h
 		if rd.chunks.AnyRotted(k.Pieces()) {
 			saw = SawNothing // What it lacks must not pass for purged.
 		}
-		bases = append(bases, records.Base{Snapshot: rd.SoundPieces(k.Pieces()), Saw: saw, Lifted: in.Asking(in.applier)})
+		bases = append(bases, records.Base{Snapshot: rd.soundPieces(k.Pieces()), Saw: saw, Lifted: in.Asking(in.applier)})
 	}
 	for _, chunks := range snapshots {
-		bases = append(bases, records.Base{Snapshot: rd.SoundPieces(chunks), Saw: SawNothing})
+		bases = append(bases, records.Base{Snapshot: rd.soundPieces(chunks), Saw: SawNothing})
 	}
 	return records.Load(slices.DeleteFunc(bases, func(b records.Base) bool { return b.Snapshot == nil }), slices.Concat(from.Batches, more))
 }

@@ -23,7 +23,7 @@ func (rd *Replayer) DoWithoutHoles(state *records.State) {
 // Salvage lists as held what the unusable bases say of the holes. Nothing else may be left of those edits.
 func (rd *Replayer) Salvage(state *records.State) {
 	inHole := func(o records.Origin) bool {
-		return rd.checkpoints.Holes().Edits[o.Rev] == records.RefOf(o) || rd.current.MayBeInSealHole(records.RefOf(o))
+		return rd.checkpoints.Holes().Edits[o.Rev] == records.RefOf(o) || rd.current.mayBeInSealHole(records.RefOf(o))
 	}
 	covered := rd.checkpoints.SetOf(rd.checkpoints.Active()...)
 	for _, k := range rd.checkpoints.UnusableBases() {

@@ -17,7 +17,7 @@ func (er *Eraser) BoundForAttic(k *checkpoint.Checkpoint) (nodes []*history.Node
 		}
 	}
 	for _, earlier := range er.checkpoints.All() {
-		if er.checkpoints.Supersedes(k, earlier) && final.Spares(earlier) && !final.MustTrim(earlier) { // Others may have values that are final.
+		if er.checkpoints.Supersedes(k, earlier) && final.Spares(earlier) && !final.mustTrim(earlier) { // Others may have values that are final.
 			pieces = append(pieces, earlier.SnapshotChunks()...)
 		}
 	}

@@ -17,7 +17,7 @@ var (
 	// AtticBeganKey holds what OldRecovery returned when the device last changed its identity.
 	AtticBeganKey = []byte("attic began")
 	// AtticKeys describe files that a backup does not hold, and so stay out of it.
-	AtticKeys = [][]byte{checkpoint.AtticKey, AtticBeganKey, checkpoint.AtticDatesKey, PurgesKey, PurgesReadKey, keptKey}
+	AtticKeys = [][]byte{checkpoint.AtticKey, AtticBeganKey, checkpoint.AtticDatesKey, PurgesKey, purgesReadKey, keptKey}
 )
 
 // atticHasRoomFor reports whether all that erasing to a checkpoint has yet to put in the attic fits on the disk.
@@ -57,7 +57,7 @@ func (er *Eraser) atticHasRoomFor(k *checkpoint.Checkpoint) bool {
 }
 
 func (er *Eraser) LoadAttic() error {
-	er.horizon.LoadLine()
+	er.horizon.loadLine()
 	if er.local.Backup {
 		for _, key := range AtticKeys {
 			er.tx.Put(kv.Meta, key, nil) // Backups of release 0.4.0 have them.
@@ -136,7 +136,7 @@ func (er *Eraser) ExpireAttic() {
 	expired := func(e checkpoint.AtticFile) bool { return e.Expired(er.timeline.Age(), surely) }
 	for _, e := range er.attic.Files() {
 		if expired(e) {
-			er.horizon.ForgetPurgesOf(e.Age)
+			er.horizon.forgetPurgesOf(e.Age)
 		}
 	}
 	er.dropFromAttic(expired)

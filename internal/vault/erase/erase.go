@@ -83,7 +83,7 @@ func (er *Eraser) Ripe(k *checkpoint.Checkpoint) bool {
 		return false
 	}
 	// It would become the last copy of its edits, and so take final values to the attic. Wait for one that merges it.
-	if er.horizon.Finality().Straddles(k) || er.horizon.WaitsToTrim(k) {
+	if er.horizon.Finality().straddles(k) || er.horizon.WaitsToTrim(k) {
 		return false
 	}
 	// Only the edits themselves let the records be shown without an unfinished one.
@@ -100,7 +100,7 @@ func (er *Eraser) EraseTo(k *checkpoint.Checkpoint) {
 	er.unfinished.ReportCutEdits()
 	set, superseded := er.checkpoints.SetOf(k), er.checkpoints.That(func(earlier *checkpoint.Checkpoint) bool { return er.checkpoints.Supersedes(k, earlier) })
 	k.Arrivals, k.Judged = er.arrivalsUnder(k, superseded), true
-	er.horizon.NotePurges(k, superseded)
+	er.horizon.notePurges(k, superseded)
 	var kept []*history.Node
 	sealed := er.horizon.SealsIn(set)
 	var erased checkpoint.Erasure
@@ -126,9 +126,9 @@ func (er *Eraser) EraseTo(k *checkpoint.Checkpoint) {
 		}
 		er.checkpoints.Drop(earlier)
 	}
-	if final.Below(k) {
+	if final.below(k) {
 		er.attic.ReleaseFloor()
-		er.horizon.SettleLine()
+		er.horizon.settleLine()
 	}
 	k.Base, k.Erased = true, true
 	er.checkpoints.Save(k)

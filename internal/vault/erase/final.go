@@ -99,7 +99,7 @@ func (er *Eraser) Purges() ([]PurgeNote, error) {
 		return nil, local.ErrLocked
 	}
 	er.replica.Review()
-	all := append(er.horizon.ErasedPurges(), er.horizon.StoredPurges(er.local.Graph.Under(er.local.Graph.Frontier()), er.checkpoints.Usable())...)
+	all := append(er.horizon.erasedPurges(), er.horizon.storedPurges(er.local.Graph.Under(er.local.Graph.Frontier()), er.checkpoints.Usable())...)
 	slices.SortFunc(all, func(a, b PurgeNote) int { return cmp.Or(cmp.Compare(b.Time, a.Time), a.Rev.Compare(b.Rev)) })
 	// One that came with the folder may be in this store's history too.
 	return slices.CompactFunc(all, func(a, b PurgeNote) bool { return a.Rev == b.Rev }), er.tx.Err()

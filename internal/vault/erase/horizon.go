@@ -99,20 +99,20 @@ func (f *Finality) hasSeal(n *history.Node) bool {
 	return seals != nil && !slices.ContainsFunc(slices.Concat(legacy.EditsIn(seals), legacy.BasesIn(seals)), isNew)
 }
 
-// Below reports whether the line lies below a checkpoint, whose snapshot then has nothing that is final.
-func (f *Finality) Below(k *checkpoint.Checkpoint) bool {
+// below reports whether the line lies below a checkpoint, whose snapshot then has nothing that is final.
+func (f *Finality) below(k *checkpoint.Checkpoint) bool {
 	return history.HasAll(f.r.local.Graph.Under(f.r.local.Graph.HeldPart(k.Parents)), f.Tips)
 }
 
 // Spares reports whether a checkpoint must go to the attic. One that has not seen all the final purges does so only
 // if it is the last copy of something above the line.
 func (f *Finality) Spares(k *checkpoint.Checkpoint) bool {
-	return f.Below(k) || k.Base && f.Straddles(k)
+	return f.below(k) || k.Base && f.straddles(k)
 }
 
-// Straddles reports whether a checkpoint has something from above the line, but not all that is under it.
-func (f *Finality) Straddles(k *checkpoint.Checkpoint) bool {
-	return !f.Below(k) && !history.HasAll(f.Set, k.Parents)
+// straddles reports whether a checkpoint has something from above the line, but not all that is under it.
+func (f *Finality) straddles(k *checkpoint.Checkpoint) bool {
+	return !f.below(k) && !history.HasAll(f.Set, k.Parents)
 }
 
 // FloorOf seals a snapshot under a content key, since anyone can seal a file to the paper key.
@@ -142,16 +142,16 @@ func (ln *Horizon) EditCount() (count int) {
 func (ln *Horizon) StoresFinalHistory() bool {
 	final := ln.Finality()
 	return slices.ContainsFunc(ln.local.Graph.Log(), func(n *history.Node) bool { return n.Kind.HasValues() && final.Has(n.Ref) }) ||
-		slices.ContainsFunc(ln.checkpoints.All(), func(k *checkpoint.Checkpoint) bool { return !final.Below(k) })
+		slices.ContainsFunc(ln.checkpoints.All(), func(k *checkpoint.Checkpoint) bool { return !final.below(k) })
 }
 
-// SettleLine keeps the line from rising above the checkpoint that has just taken the floor's place.
-func (ln *Horizon) SettleLine() {
+// settleLine keeps the line from rising above the checkpoint that has just taken the floor's place.
+func (ln *Horizon) settleLine() {
 	if line := ln.Stored(); !ln.local.Graph.HoldsAll(line.Tips) {
 		line.Tips = ln.local.Graph.HeldPart(line.Tips)
 		ln.SaveLine(line)
 	}
 }
 
-// LoadLine reads the line as release 0.4.0 drew it, if the store has that.
-func (ln *Horizon) LoadLine() { ln.oldLine = ln.tx.Optional(oldFinalKey) }
+// loadLine reads the line as release 0.4.0 drew it, if the store has that.
+func (ln *Horizon) loadLine() { ln.oldLine = ln.tx.Optional(oldFinalKey) }

@@ -17,12 +17,12 @@ import (
 // PurgesKey holds a PurgeNote for each purge in the attic.
 var PurgesKey = []byte("purges")
 
-// PurgesReadKey lists this device's own stored checkpoints and the stored purges under them. It has read all that those stand
+// purgesReadKey lists this device's own stored checkpoints and the stored purges under them. It has read all that those stand
 // for, and may be locked by the time that it erases them.
-var PurgesReadKey = []byte("purges read")
+var purgesReadKey = []byte("purges read")
 
 func (ln *Horizon) readPurges() (read []format.Hash) {
-	if data := ln.tx.Optional(PurgesReadKey); data != nil && format.DecodeStored(data, &read) != nil {
+	if data := ln.tx.Optional(purgesReadKey); data != nil && format.DecodeStored(data, &read) != nil {
 		ln.tx.Fail(kv.ErrDamaged)
 	}
 	return read
@@ -31,10 +31,10 @@ func (ln *Horizon) readPurges() (read []format.Hash) {
 // NoteRead follows the writing of a checkpoint.
 func (ln *Horizon) NoteRead(k *checkpoint.Checkpoint) {
 	read := slices.DeleteFunc(ln.readPurges(), func(h format.Hash) bool { return ln.checkpoints.Get(h) == nil })
-	for _, n := range ln.StoredPurges(ln.checkpoints.SetOf(k), nil) {
+	for _, n := range ln.storedPurges(ln.checkpoints.SetOf(k), nil) {
 		read = append(read, n.Rev)
 	}
-	ln.tx.Put(kv.Meta, PurgesReadKey, format.Encode(append(read, k.Hash)))
+	ln.tx.Put(kv.Meta, purgesReadKey, format.Encode(append(read, k.Hash)))
 }
 
 // PurgeNote says who purged something, and when. It names no record.
@@ -48,22 +48,22 @@ type PurgeNote struct {
 	Age    int64 // the store's, when it was erased
 }
 
-func (ln *Horizon) ErasedPurges() (notes []PurgeNote) {
+func (ln *Horizon) erasedPurges() (notes []PurgeNote) {
 	if data := ln.tx.Optional(PurgesKey); data != nil && format.DecodeStored(data, &notes) != nil {
 		ln.tx.Fail(kv.ErrDamaged)
 	}
 	return slices.DeleteFunc(notes, func(n PurgeNote) bool { return ln.timeline.AgeOf(n.Age) >= checkpoint.AtticKeptFor })
 }
 
-// ForgetPurgesOf drops the notes of what was erased when the store had some age.
-func (ln *Horizon) ForgetPurgesOf(age int64) {
-	if notes := ln.ErasedPurges(); len(notes) > 0 {
+// forgetPurgesOf drops the notes of what was erased when the store had some age.
+func (ln *Horizon) forgetPurgesOf(age int64) {
+	if notes := ln.erasedPurges(); len(notes) > 0 {
 		ln.tx.Put(kv.Meta, PurgesKey, format.Encode(slices.DeleteFunc(notes, func(n PurgeNote) bool { return n.Age == age })))
 	}
 }
 
-// StoredPurges returns the purges in a set, and those of some checkpoints that may stand for one which cannot be read.
-func (ln *Horizon) StoredPurges(set history.Set, checkpoints []*checkpoint.Checkpoint) (notes []PurgeNote) {
+// storedPurges returns the purges in a set, and those of some checkpoints that may stand for one which cannot be read.
+func (ln *Horizon) storedPurges(set history.Set, checkpoints []*checkpoint.Checkpoint) (notes []PurgeNote) {
 	final, applies, read := ln.Finality(), ln.checkpoints.Applier(), ln.readPurges()
 	isPurge := func(n *history.Node) bool {
 		if ln.local.Locked {
@@ -94,14 +94,14 @@ func (ln *Horizon) StoredPurges(set history.Set, checkpoints []*checkpoint.Check
 	return notes
 }
 
-// NotePurges remembers the purges that are about to be erased to a checkpoint.
-func (ln *Horizon) NotePurges(k *checkpoint.Checkpoint, superseded []*checkpoint.Checkpoint) {
-	if notes := ln.StoredPurges(ln.checkpoints.SetOf(k), append(slices.Clip(superseded), k)); notes != nil {
-		ln.tx.Put(kv.Meta, PurgesKey, format.Encode(append(ln.ErasedPurges(), notes...)))
+// notePurges remembers the purges that are about to be erased to a checkpoint.
+func (ln *Horizon) notePurges(k *checkpoint.Checkpoint, superseded []*checkpoint.Checkpoint) {
+	if notes := ln.storedPurges(ln.checkpoints.SetOf(k), append(slices.Clip(superseded), k)); notes != nil {
+		ln.tx.Put(kv.Meta, PurgesKey, format.Encode(append(ln.erasedPurges(), notes...)))
 	}
 }
 
-// FindPurgesAside reads the stored edits for StoredPurges.
+// FindPurgesAside reads the stored edits for storedPurges.
 func (ln *Horizon) FindPurgesAside(turn txn.Turn) {
 	var edits []*history.Node
 	turn(func() {

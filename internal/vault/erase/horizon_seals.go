@@ -16,8 +16,8 @@ import (
 // Each device that is upgraded seals all the history that it has. So a later seal can have values that were purged for
 // good here, beside the only copy of other edits. It goes to the attic in pieces: those edits, and its snapshots trimmed.
 
-// OldBaseKey stands before the header of a checkpoint of version 1 whose trimmed snapshot is in a txn.AtticFile.
-const OldBaseKey = "old base"
+// oldBaseKey stands before the header of a checkpoint of version 1 whose trimmed snapshot is in a txn.AtticFile.
+const oldBaseKey = "old base"
 
 // sealAbove is what a seal has from above the line.
 type sealAbove struct {
@@ -61,7 +61,7 @@ func (ln *Horizon) addAbove(e *checkpoint.Erasure, s *sealAbove) bool {
 		trimmed[i] = pieces
 	}
 	for i, k := range s.bases {
-		e.Add(kv.Meta, []byte(OldBaseKey), format.Encode(&k.Raw))
+		e.Add(kv.Meta, []byte(oldBaseKey), format.Encode(&k.Raw))
 		ln.addTrimmedPieces(e, k.Hash, trimmed[i])
 	}
 	for _, rev := range s.edits {

@@ -21,14 +21,14 @@ func (ln *Horizon) TrimmedContext(k format.Hash) format.Hash {
 	return format.Sum("trimmed", ln.local.Vault[:], k[:])
 }
 
-// MustTrim reports whether a checkpoint goes to the attic, and may not go there whole.
-func (f *Finality) MustTrim(k *checkpoint.Checkpoint) bool { return f.Spares(k) && !f.Below(k) }
+// mustTrim reports whether a checkpoint goes to the attic, and may not go there whole.
+func (f *Finality) mustTrim(k *checkpoint.Checkpoint) bool { return f.Spares(k) && !f.below(k) }
 
 // WaitsToTrim reports whether erasing to a checkpoint must wait for the keys. The store says meanwhile that it has final history.
 func (ln *Horizon) WaitsToTrim(k *checkpoint.Checkpoint) bool {
 	final := ln.Finality()
 	mustTrim := func(earlier *checkpoint.Checkpoint) bool {
-		return ln.checkpoints.Supersedes(k, earlier) && final.MustTrim(earlier)
+		return ln.checkpoints.Supersedes(k, earlier) && final.mustTrim(earlier)
 	}
 	return ln.local.Locked && (slices.ContainsFunc(ln.checkpoints.All(), mustTrim) || final.mustTrimSealIn(ln.checkpoints.SetOf(k)))
 }
@@ -36,7 +36,7 @@ func (ln *Horizon) WaitsToTrim(k *checkpoint.Checkpoint) bool {
 // AddSpared adds a superseded checkpoint to an erasure, and returns the chunks of its snapshot that the caller must add.
 func (ln *Horizon) AddSpared(e *checkpoint.Erasure, k *checkpoint.Checkpoint, final *Finality) []format.Hash {
 	whole := ln.attic.AddCheckpoint(e, k)
-	if !final.MustTrim(k) || !ln.chunks.HasAll(whole) || !ln.access.HasKeys(k.ContentKeys()) {
+	if !final.mustTrim(k) || !ln.chunks.HasAll(whole) || !ln.access.HasKeys(k.ContentKeys()) {
 		return whole
 	}
 	if ln.chunks.AnyRotted(k.Pieces()) {

@@ -97,7 +97,7 @@ func (pr *Past) fill(v *transfer.Vanished, p *History) {
 	slices.SortStableFunc(p.Checkpoints, func(a, b *checkpoint.Checkpoint) int { return cmp.Compare(a.Stored, b.Stored) })
 	for _, k := range p.Checkpoints {
 		set, old, skip := pr.checkpoints.SetOf(k), checkpoint.ReadSummary(k, pr.pastChunks(p)), final
-		if p.Final.Below(k) {
+		if p.Final.below(k) {
 			skip = none
 		}
 		saw := func(o records.Origin) bool { return set.Has(records.RefOf(o)) || old.Names(o) }

@@ -15,7 +15,7 @@ import (
 // addOldBase takes an entry of a txn.AtticFile into a past, if it is such a header.
 func (pr *Past) addOldBase(p *History, w kv.Write) {
 	var signed format.Signed
-	if string(w.Key) != OldBaseKey || format.DecodeStored(w.Value, &signed) != nil {
+	if string(w.Key) != oldBaseKey || format.DecodeStored(w.Value, &signed) != nil {
 		return
 	}
 	k, err := format.ParseRevision(pr.local.Vault, signed)

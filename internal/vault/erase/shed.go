@@ -56,5 +56,5 @@ func (er *Eraser) onlyShortCut(k *checkpoint.Checkpoint, final *Finality) bool {
 		return false
 	}
 	// The snapshot at the line is what a later purge is undone from.
-	return !final.Below(k) || !history.HasAll(final.Set, k.Parents)
+	return !final.below(k) || !history.HasAll(final.Set, k.Parents)
 }

@@ -36,7 +36,7 @@ func (er *Eraser) RestartAttic() {
 	if len(er.attic.Files()) == 0 || er.local.EarlierErasing != nil {
 		return
 	}
-	notes := er.horizon.ErasedPurges()
+	notes := er.horizon.erasedPurges()
 	for i, e := range er.attic.Files() {
 		if e.Age == checkpoint.NotYet {
 			continue

@@ -45,7 +45,7 @@ func (lw *Meeting) Introduction() []byte {
 	if len(lw.state.Strangers) == 0 {
 		return nil
 	}
-	chain, _ := lw.trust.ChainEnd(lw.trust.Self(), func(*format.Revision) bool { return false }, ChainLimit)
+	chain, _ := lw.trust.ChainEnd(lw.trust.Self(), func(*format.Revision) bool { return false }, chainLimit)
 	letter := new(format.Letter)
 	if len(chain) < len(lw.trust.Roster().Chain(lw.trust.Self())) {
 		letter.Serial = 1 // As a page it does not stop a peer that needs the pages behind it.
@@ -59,7 +59,7 @@ func (lw *Meeting) BarePages() (envelopes [][]byte) {
 	if len(lw.state.Strangers) == 0 {
 		return nil
 	}
-	for _, page := range lw.chainPagesPast(ChainLimit, func(*format.Revision) bool { return false }, format.MaxMembers, true) {
+	for _, page := range lw.chainPagesPast(chainLimit, func(*format.Revision) bool { return false }, format.MaxMembers, true) {
 		envelopes = append(envelopes, lw.envelopes.Seal(page, lw.bundleReaders()...))
 	}
 	return envelopes
@@ -102,7 +102,7 @@ func (lw *Meeting) DismissalByBundle() []byte {
 	if readers == nil {
 		return nil
 	}
-	return lw.envelopes.Seal(lw.dismissalLetter(removals, ChainLimit), append(readers, lw.bundleReaders()...)...)
+	return lw.envelopes.Seal(lw.dismissalLetter(removals, chainLimit), append(readers, lw.bundleReaders()...)...)
 }
 
 func (lw *Meeting) bundleReaders() []format.PublicKey {

@@ -17,7 +17,7 @@ import (
 
 // credentials returns those for the holder of a link key. Nothing says who paired it, so they have the latest removals.
 func (lw *Meeting) credentials(key format.PublicKey) []byte {
-	letter := lw.dismissalLetter(lw.trust.LatestFirst(slices.DeleteFunc(lw.trust.Roster().Of(format.Remove), lw.trust.IsLongStored)), ChainLimit)
+	letter := lw.dismissalLetter(lw.trust.LatestFirst(slices.DeleteFunc(lw.trust.Roster().Of(format.Remove), lw.trust.IsLongStored)), chainLimit)
 	letter.Serial = 1
 	return lw.envelopes.Seal(letter, key)
 }

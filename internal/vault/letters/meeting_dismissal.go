@@ -30,7 +30,7 @@ func (lw *Meeting) dismissal(key format.PublicKey, removals []*format.Revision, 
 	chainRoom := UrgentLimit / 2
 	switch {
 	case marks != nil: // A stranger sends pages only to a device whose admissions it can check.
-		chainRoom = ChainLimit
+		chainRoom = chainLimit
 	case len(removals) == 1 && removals[0].Author == lw.local.ID: // It needs no other chain, and proves nothing without this one.
 		chainRoom = max(chainRoom, UrgentLimit-trust.ActSize(removals[0]))
 	}
@@ -43,7 +43,7 @@ func (lw *Meeting) dismissal(key format.PublicKey, removals []*format.Revision, 
 
 // dismissalLetter has the rolls in force, the last chainRoom bytes of this device's admissions, and as many removals as fit.
 func (lw *Meeting) dismissalLetter(removals []*format.Revision, chainRoom int) *format.Letter {
-	acts := Within(lw.trust.Roster().Rolls(), trust.ActSize, ChainLimit)
+	acts := Within(lw.trust.Roster().Rolls(), trust.ActSize, chainLimit)
 	chain, size := lw.trust.ChainEnd(lw.trust.Self(), func(a *format.Revision) bool { return slices.Contains(acts, a) }, chainRoom)
 	return lw.withRemovals(append(acts, chain...), removals, chainRoom+UrgentLimit/2-size, func(*format.Revision) bool { return false })
 }

@@ -58,7 +58,7 @@ func (lw *Meeting) NextChainPage(m *mail.Mail) []byte {
 // largeRollFor returns the roll in force for a peer that takes this device to be out, if no other letter has room for it.
 func (lw *Meeting) largeRollFor(m *mail.Mail) []byte {
 	rolls, p := lw.trust.Roster().Rolls(), lw.peers.Get(m.Sender.ID)
-	if len(rolls) != 1 || trust.ActSize(rolls[0]) <= ChainLimit || !lw.trust.Self().Paired() || p == nil || lw.peers.Confirmed(p, rolls[0]) {
+	if len(rolls) != 1 || trust.ActSize(rolls[0]) <= chainLimit || !lw.trust.Self().Paired() || p == nil || lw.peers.Confirmed(p, rolls[0]) {
 		return nil
 	}
 	return lw.envelopes.Seal(lw.replica.Enclose(new(format.Letter), rolls, nil), m.Key)
@@ -95,7 +95,7 @@ func (lw *Meeting) heldBy(m *mail.Mail) func(*format.Revision) bool {
 }
 
 func (lw *Meeting) chainPageFor(m *mail.Mail, bare bool) []byte {
-	if pages := lw.chainPagesPast(FewActs, lw.heldBy(m), 1, bare); pages != nil {
+	if pages := lw.chainPagesPast(fewActs, lw.heldBy(m), 1, bare); pages != nil {
 		return lw.envelopes.Seal(pages[0], m.Key)
 	}
 	return nil
@@ -106,7 +106,7 @@ func (lw *Meeting) ChainPages(readers []*peers.Peer) []*format.Letter {
 	confirmed := func(a *format.Revision) bool {
 		return !slices.ContainsFunc(readers, func(p *peers.Peer) bool { return p.Stranger || !lw.peers.Confirmed(p, a) })
 	}
-	return lw.chainPagesPast(ChainLimit, confirmed, format.MaxMembers, false)
+	return lw.chainPagesPast(chainLimit, confirmed, format.MaxMembers, false)
 }
 
 // chainPagesPast splits this device's chain after what is held, oldest first, unless all of it fits in some room. Each admission comes
@@ -126,7 +126,7 @@ func (lw *Meeting) chainPagesPast(room int, held func(*format.Revision) bool, mo
 		}
 		return trust.ActSize(a)
 	}
-	const pageRoom = 2*ChainLimit + UrgentLimit
+	const pageRoom = 2*chainLimit + UrgentLimit
 	for rest := roster.ChainSince(lw.trust.Self(), held); len(rest) > 0 && len(pages) < most; {
 		page := Page(rest[:min(len(rest), mail.MaxTrial/2)], size, pageRoom)
 		rest = rest[len(page):]

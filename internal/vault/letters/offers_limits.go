@@ -8,12 +8,12 @@ const (
 	InlineLimit = 16 << 10
 	// UrgentLimit bounds the removals that do.
 	UrgentLimit = 32 << 10
-	// WelcomeLimit bounds the changes of membership that a welcome gives in full.
-	WelcomeLimit = 32 << 10
-	// ChainLimit bounds the admissions by which a letter introduces its sender. A mailbox slot must hold them.
-	ChainLimit = 48 << 10
-	// FewActs takes the place of that and of UrgentLimit in a head that must leave room for many others.
-	FewActs = 8 << 10
+	// welcomeLimit bounds the changes of membership that a welcome gives in full.
+	welcomeLimit = 32 << 10
+	// chainLimit bounds the admissions by which a letter introduces its sender. A mailbox slot must hold them.
+	chainLimit = 48 << 10
+	// fewActs takes the place of that and of UrgentLimit in a head that must leave room for many others.
+	fewActs = 8 << 10
 	// PartOverhead covers an envelope, at the most readers.
 	PartOverhead = 4 << 10
 )

@@ -12,7 +12,7 @@ import (
 // UrgentActs returns what some readers must learn before all else: who this device
 // is, and who has been removed.
 func (of *Offers) UrgentActs(readers []*peers.Peer) []*format.Revision {
-	return of.urgentActs(readers, ChainLimit, UrgentLimit)
+	return of.urgentActs(readers, chainLimit, UrgentLimit)
 }
 
 // urgentActs is UrgentActs with so much room for this device's admissions, and for removals.
@@ -56,8 +56,8 @@ func (of *Offers) seemsToHave(p *peers.Peer, a *format.Revision) bool {
 	return byNumber || of.peers.Confirmed(p, a) || p.Lists(a.Hash)
 }
 
-// IsKnownToAllBut reports whether every other peer has confirmed an act.
-func (of *Offers) IsKnownToAllBut(id format.DeviceID, a *format.Revision) bool {
+// isKnownToAllBut reports whether every other peer has confirmed an act.
+func (of *Offers) isKnownToAllBut(id format.DeviceID, a *format.Revision) bool {
 	return !of.peers.Any(func(p *peers.Peer) bool { return p.ID != id && !of.peers.Confirmed(p, a) })
 }
 
@@ -82,9 +82,9 @@ func (of *Offers) ListsAfter(list *format.Revision) (acts []*format.Revision) {
 // HeadActs returns the urgent acts for every peer, and some more if a head has room for both.
 // With few, it has only the latest of the urgent ones.
 func (of *Offers) HeadActs(more []*format.Revision, few bool) []*format.Revision {
-	chainRoom, room := ChainLimit, UrgentLimit
+	chainRoom, room := chainLimit, UrgentLimit
 	if few {
-		chainRoom, room = FewActs, FewActs
+		chainRoom, room = fewActs, fewActs
 	}
 	urgent := of.urgentActs(of.peers.All(), chainRoom, room)
 	if more == nil || of.trust.Introduction() != nil {

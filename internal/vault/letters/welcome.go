@@ -32,14 +32,14 @@ func (lw *Writer) Welcome(id format.DeviceID) ([]byte, error) {
 			acts = append(acts, a)
 		}
 	}
-	short := len(Within(trust.RevisionsOf(acts), trust.ActSize, WelcomeLimit)) < len(acts)
+	short := len(Within(trust.RevisionsOf(acts), trust.ActSize, welcomeLimit)) < len(acts)
 	if short {
 		acts = []*trust.Act{lw.trust.Get(lw.local.Vault), lw.trust.Get(lw.trust.Roster().Get(id).Admission.Hash)}
 		// By the end of its chain others can tell it that its sponsor was out, and it can check that.
-		chain, _ := lw.trust.ChainEnd(lw.trust.Self(), func(*format.Revision) bool { return false }, WelcomeLimit/4)
+		chain, _ := lw.trust.ChainEnd(lw.trust.Self(), func(*format.Revision) bool { return false }, welcomeLimit/4)
 		// A peer that has not heard of more of the chain than that may have removed a device further back.
-		heard := func(a *format.Revision) bool { return lw.offers.IsKnownToAllBut(id, a) }
-		if unheard, _ := lw.trust.ChainEnd(lw.trust.Self(), heard, 2*ChainLimit); len(unheard) > len(chain) {
+		heard := func(a *format.Revision) bool { return lw.offers.isKnownToAllBut(id, a) }
+		if unheard, _ := lw.trust.ChainEnd(lw.trust.Self(), heard, 2*chainLimit); len(unheard) > len(chain) {
 			chain = unheard
 		}
 		for _, a := range chain {

@@ -53,9 +53,9 @@ func (al *Alarms) ShowsBranch(p *peers.Peer) bool {
 	return al.seals.ShowBranch(p.ID, history.Of(p.Frontier, p.ID)) || al.seals.ShowBranch(p.ID, p.Confessed)
 }
 
-// RememberBranch keeps what a statement showed, before the next replaces it. Once the
+// rememberBranch keeps what a statement showed, before the next replaces it. Once the
 // second branch has outgrown the first, statements of it only seem to be ahead.
-func (al *Alarms) RememberBranch(p *peers.Peer) {
+func (al *Alarms) rememberBranch(p *peers.Peer) {
 	if tips := history.Of(p.Frontier, p.ID); al.seals.ShowBranch(p.ID, tips) && !al.findings.Raised(findings.Equivocation, p.ID) {
 		p.SetConfessed(tips)
 	}

@@ -14,8 +14,8 @@ import (
 // maxOvertaken bounds those tips. The latest are kept.
 const maxOvertaken = 8
 
-// NoteOvertaken takes a statement that does not count, or no longer does. It reports whether there is something new to save.
-func (ct *Contact) NoteOvertaken(p *peers.Peer, s *format.SignedStatement) bool {
+// noteOvertaken takes a statement that does not count, or no longer does. It reports whether there is something new to save.
+func (ct *Contact) noteOvertaken(p *peers.Peer, s *format.SignedStatement) bool {
 	p.DropOvertaken(ct.mayHold)
 	row := s.Row(p.ID)
 	if row == nil || s.Outdated() || s.Counter <= p.Disowned {

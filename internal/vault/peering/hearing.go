@@ -23,7 +23,7 @@ type Listener struct {
 func (ls *Listener) Observe(m *mail.Mail, s *format.SignedStatement) {
 	p := ls.peers.Get(s.Device)
 	if p == nil || s.Counter <= p.Stated.Counter || m.Ignore != nil && m.Ignore(p, s) {
-		if p != nil && s.Hash != p.Stated.Hash && ls.contact.NoteOvertaken(p, s) {
+		if p != nil && s.Hash != p.Stated.Hash && ls.contact.noteOvertaken(p, s) {
 			ls.observer.Unsaved(true)
 		}
 		return
@@ -41,8 +41,8 @@ func (ls *Listener) Observe(m *mail.Mail, s *format.SignedStatement) {
 	moved := !slices.Equal(frontier, p.Frontier) || s.Roster != p.Stated.Roster || s.Restored != p.Stated.Restored || s.IsPersistent() != p.Stated.IsPersistent() ||
 		!slices.Equal(s.Bases, p.Stated.Bases) || !slices.Equal(s.Uses, p.Stated.Uses) || !slices.Equal(s.Holes, p.Stated.Holes)
 	ls.peers.NoteSuccession(p, s.Counter, frontier, moved)
-	ls.alarms.RememberBranch(p)
-	ls.contact.NoteOvertaken(p, p.Stated)
+	ls.alarms.rememberBranch(p)
+	ls.contact.noteOvertaken(p, p.Stated)
 	otherGaps := !sameGaps(p.Stated, s)
 	p.SetStated(s, frontier, incomplete)
 	ls.peers.NoteArrival(p)
@@ -89,7 +89,7 @@ func (ls *Listener) hearOfSelf(p *peers.Peer, row *format.Row) {
 		return !ls.local.Graph.Holds(format.Ref{Author: ls.local.ID, Seq: t.Seq, Hash: t.Hash})
 	})
 	if foreign {
-		ls.rollback.TrustPairingOf(p)
+		ls.rollback.trustPairingOf(p)
 	}
 	for _, t := range row.Tips {
 		if n := ls.local.Graph.Get(t.Hash); n != nil && n.Local && !foreign {
@@ -106,7 +106,7 @@ func (ls *Listener) hearOfSelf(p *peers.Peer, row *format.Row) {
 			p.NoteFalseEcho()
 		}
 		if !p.FalseEcho {
-			ls.rollback.TrustPairingOf(p)
+			ls.rollback.trustPairingOf(p)
 			ls.rollback.MetCounter(row.Echo)
 		}
 		return

@@ -111,9 +111,9 @@ func (pr *Joining) Missing() int {
 // MustSayJoined reports whether this device has joined, and its tips do not show that.
 func (pr *Joining) MustSayJoined() bool { return pr.local.Joining == nil && pr.isShortOfAdmission() }
 
-// TipsShowJoining reports whether this device is joining, and its peers see that without a mark. They would answer one
+// tipsShowJoining reports whether this device is joining, and its peers see that without a mark. They would answer one
 // with all that a restored device needs.
-func (pr *Joining) TipsShowJoining() bool { return pr.local.Joining != nil && pr.isShortOfAdmission() }
+func (pr *Joining) tipsShowJoining() bool { return pr.local.Joining != nil && pr.isShortOfAdmission() }
 
 // isShortOfAdmission goes by number as peers do, since no statement may depend on reading a spine, which can have rotted.
 func (pr *Joining) isShortOfAdmission() bool {

@@ -150,7 +150,7 @@ func (rb *Rollback) Refills(p *peers.Peer) bool { return p.Refills || p.Echoed >
 // NoteNewcomer notes a device that this one has just paired, unless its folder was that of a peer which may hold the past.
 func (rb *Rollback) NoteNewcomer(id format.DeviceID) {
 	returns := func(p *peers.Peer) bool {
-		return slices.Contains(rb.trust.Roster().Get(id).Admission.Op.Was, p.ID) && rb.MayHoldPast(p)
+		return slices.Contains(rb.trust.Roster().Get(id).Admission.Op.Was, p.ID) && rb.mayHoldPast(p)
 	}
 	if rb.local.IsRestored() && !rb.peers.Any(returns) {
 		rb.state.Newcomers = append(rb.state.Newcomers, id)
@@ -158,8 +158,8 @@ func (rb *Rollback) NoteNewcomer(id format.DeviceID) {
 	}
 }
 
-// MayHoldPast reports whether a peer had another source than this restored device: it is no newcomer, and descends from none.
-func (rb *Rollback) MayHoldPast(p *peers.Peer) bool {
+// mayHoldPast reports whether a peer had another source than this restored device: it is no newcomer, and descends from none.
+func (rb *Rollback) mayHoldPast(p *peers.Peer) bool {
 	m := p.Member
 	for range rb.trust.Roster().Members { // The founder admits itself.
 		if slices.Contains(rb.state.Newcomers, m.ID) {

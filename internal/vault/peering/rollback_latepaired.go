@@ -20,8 +20,8 @@ func (rb *Rollback) TrustPairings() {
 	}
 }
 
-// TrustPairingOf ends the doubt about a peer that has a statement or a revision which this device has forgotten.
-func (rb *Rollback) TrustPairingOf(p *peers.Peer) {
+// trustPairingOf ends the doubt about a peer that has a statement or a revision which this device has forgotten.
+func (rb *Rollback) trustPairingOf(p *peers.Peer) {
 	rb.state.Trusted = max(rb.state.Trusted, rb.doubtedPairing(p).Pos)
 }
 
@@ -43,7 +43,7 @@ func (rb *Rollback) doubtedPairing(p *peers.Peer) trust.Act {
 // Sources returns the peers that can refill this restored device: those that may hold its past, and are not in doubt.
 // The earliest always stays, or there would be nobody to wait for.
 func (rb *Rollback) Sources() (sure []*peers.Peer) {
-	some := rb.peers.That(rb.MayHoldPast)
+	some := rb.peers.That(rb.mayHoldPast)
 	slices.SortStableFunc(some, func(p, q *peers.Peer) int { return cmp.Compare(rb.doubtedPairing(p).Pos, rb.doubtedPairing(q).Pos) })
 	for _, p := range some {
 		a := rb.doubtedPairing(p)

@@ -23,7 +23,7 @@ type Statements struct {
 func (dr *Statements) Draft() format.Statement {
 	s := format.Statement{
 		Device: dr.local.ID, Counter: dr.rollback.Counter(), Time: dr.local.Wall,
-		Restored: !dr.local.IsSound() && !dr.joining.TipsShowJoining(), Reach: dr.reach,
+		Restored: !dr.local.IsSound() && !dr.joining.tipsShowJoining(), Reach: dr.reach,
 		Acts: uint32(dr.trust.Count()), Roster: dr.trust.Roster().Digest,
 		Bases: content.DigestsOf(dr.checkpoints.BasesByNeed()), Uses: content.DigestsOf(dr.checkpoints.Active()), Holes: dr.checkpoints.Holes().Digest, Reads: format.Protocol,
 		Edition: dr.editions.Serial(),

@@ -26,7 +26,7 @@ func (pl *List) NoteSuccession(p *Peer, counter uint64, frontier []format.Ref, m
 	if moved || pl.local.Since(p.NewsAt) > time.Hour {
 		p.News, p.NewsAt = counter, pl.local.Wall
 	}
-	if pl.Regressed(p.Frontier, frontier) {
+	if pl.regressed(p.Frontier, frontier) {
 		p.Twin, p.TwinAt = pl.local.Graph.SharedTips(p.Stated.Statement.Frontier(), frontier), pl.local.Wall
 	}
 }

@@ -47,8 +47,8 @@ func (pl *List) isPastCut(author *membership.Member, absent format.Ref) bool {
 	})
 }
 
-// Regressed reports whether a device's new frontier is known to lack a tip of its old one.
-func (pl *List) Regressed(old, next []format.Ref) bool {
+// regressed reports whether a device's new frontier is known to lack a tip of its old one.
+func (pl *List) regressed(old, next []format.Ref) bool {
 	return slices.ContainsFunc(old, func(t format.Ref) bool {
 		return !slices.Contains(next, t) && pl.local.Graph.Holds(t) && !pl.local.Graph.Cover(t.Author, next, history.Likely).HasRef(t)
 	})

@@ -28,7 +28,7 @@ func (pl *List) MemberIDs() []format.DeviceID {
 	return ids
 }
 
-func (pl *List) Shorten(p *Peer) []byte {
+func (pl *List) shorten(p *Peer) []byte {
 	s := &p.Shortened
 	gone := func(ref format.Ref) bool { return !pl.local.Graph.Findable(ref) }
 	arrived := func(ref format.Ref) bool { return !slices.Contains(s.leftOut, ref) && pl.local.Graph.Findable(ref) }

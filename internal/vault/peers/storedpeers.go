@@ -23,7 +23,7 @@ func (pl *List) ForDisk(s StoredPeers) StoredPeers {
 	stored := make(map[format.DeviceID]*Kept, len(s.Peers))
 	for id, kept := range s.Peers {
 		stored[id] = kept
-		if p := pl.Get(id); p != nil && len(p.Stated.Raw) > worthShortening && pl.Shorten(p) != nil {
+		if p := pl.Get(id); p != nil && len(p.Stated.Raw) > worthShortening && pl.shorten(p) != nil {
 			short := *kept
 			short.Statement, short.Short = nil, p.Shortened.Short
 			stored[id] = &short

@@ -124,7 +124,7 @@ func (st *Chunks) toComeWithout(givenUp []format.Hash) int {
 			}
 		}
 	}
-	for _, h := range st.RottedInAttic() {
+	for _, h := range st.rottedInAttic() {
 		spare[h] = true
 	}
 	for _, h := range givenUp {
@@ -161,7 +161,7 @@ func (st *Chunks) Abandon(chunks []format.Hash) {
 }
 
 // Strays lists the stored chunks that nothing names, such as a kill leaves part-way through an attachment.
-func (st *Chunks) Strays() []format.Hash { return st.Unnamed(st.chunks.Known()) }
+func (st *Chunks) Strays() []format.Hash { return st.unnamed(st.chunks.Known()) }
 
 // DropChunks erases the chunks that nothing names any more.
 func (st *Chunks) DropChunks() {
@@ -174,13 +174,13 @@ func (st *Chunks) DropChunks() {
 }
 
 func (st *Chunks) dropUnnamed(among iter.Seq[format.Hash]) {
-	for _, h := range st.Unnamed(among) {
+	for _, h := range st.unnamed(among) {
 		st.chunks.Delete(h)
 	}
 }
 
-// Unnamed returns those of some stored chunks that nothing needs any more.
-func (st *Chunks) Unnamed(among iter.Seq[format.Hash]) []format.Hash {
+// unnamed returns those of some stored chunks that nothing needs any more.
+func (st *Chunks) unnamed(among iter.Seq[format.Hash]) []format.Hash {
 	inAttic := map[format.Hash]bool{}
 	for _, e := range st.attic.Files() {
 		for _, h := range e.Attachments {
@@ -220,16 +220,16 @@ func (st *Chunks) unused(among iter.Seq[format.Hash]) []format.Hash {
 // So the next three methods also take the hash of a stored edit or checkpoint, or the ID of the edition in use.
 
 // HoldsChunk reports whether this device can give a peer something that it wants.
-func (st *Chunks) HoldsChunk(h format.Hash) bool { return st.chunks.Size(h) > 0 || st.GivesWhole(h) }
+func (st *Chunks) HoldsChunk(h format.Hash) bool { return st.chunks.Size(h) > 0 || st.givesWhole(h) }
 
-// GivesWhole reports whether a hash that a peer asks for is of a revision or an edition, and not of a chunk.
-func (st *Chunks) GivesWhole(h format.Hash) bool {
+// givesWhole reports whether a hash that a peer asks for is of a revision or an edition, and not of a chunk.
+func (st *Chunks) givesWhole(h format.Hash) bool {
 	n := st.local.Graph.Get(h)
 	return n != nil && !n.Kind.IsAct() || st.checkpoints.Get(h) != nil || st.editions.Packed(h) != nil
 }
 
-// RottedInAttic lists the rotted chunks that only purged records need.
-func (st *Chunks) RottedInAttic() []format.Hash {
+// rottedInAttic lists the rotted chunks that only purged records need.
+func (st *Chunks) rottedInAttic() []format.Hash {
 	if !st.chunks.HasRot() {
 		return nil
 	}
@@ -238,5 +238,5 @@ func (st *Chunks) RottedInAttic() []format.Hash {
 
 // RottedInFiles lists the rotted chunks that the records can be merged without.
 func (st *Chunks) RottedInFiles() []format.Hash {
-	return append(slices.DeleteFunc(st.chunks.Rotted(), st.chunks.Has), st.RottedInAttic()...)
+	return append(slices.DeleteFunc(st.chunks.Rotted(), st.chunks.Has), st.rottedInAttic()...)
 }

@@ -27,7 +27,7 @@ func (rd *Readback) Chunk(h format.Hash) ([]byte, error) {
 
 // ChunkSize returns the length of ChunkData, or 0.
 func (rd *Readback) ChunkSize(h format.Hash) int {
-	if rd.wanted.GivesWhole(h) {
+	if rd.wanted.givesWhole(h) {
 		return len(rd.ChunkData(h))
 	}
 	return rd.chunks.Size(h)
@@ -38,7 +38,7 @@ func (rd *Readback) ChunkData(h format.Hash) []byte {
 	switch k := rd.checkpoints.Get(h); {
 	case rd.editions.Packed(h) != nil:
 		return rd.editions.Packed(h)
-	case !rd.wanted.GivesWhole(h):
+	case !rd.wanted.givesWhole(h):
 		return rd.ChunkIfSound(h)
 	case k != nil:
 		return format.Encode(&k.Raw)

@@ -12,8 +12,8 @@ import (
 // of its chunks in rounds, a stretch at a time.
 
 const (
-	// PatrolEvery is the time from the end of one round to the next.
-	PatrolEvery = 7 * local.Day
+	// patrolEvery is the time from the end of one round to the next.
+	patrolEvery = 7 * local.Day
 	// A stretch holds up the device for some 10 ms.
 	stretchBytes = 8 << 20
 	stretchPause = time.Second
@@ -31,7 +31,7 @@ type StoredPatrol struct {
 
 // PatrolDue reports whether it is time for the next stretch. A clock that is set back does not put that off.
 func (rd *Readback) PatrolDue() bool {
-	pause := PatrolEvery
+	pause := patrolEvery
 	if rd.state.PatrolFrom != nil {
 		pause = stretchPause
 	}

@@ -17,7 +17,7 @@ type prefixes[T comparable] struct {
 	found   map[string][]T // at most two each
 }
 
-func NewPrefixes[T comparable](what string, ids []string) *prefixes[T] {
+func newPrefixes[T comparable](what string, ids []string) *prefixes[T] {
 	p := &prefixes[T]{what: what, found: map[string][]T{}}
 	for _, id := range ids {
 		if p.found[id] = nil; id != "" && !slices.Contains(p.lengths, len(id)) {
@@ -27,7 +27,7 @@ func NewPrefixes[T comparable](what string, ids []string) *prefixes[T] {
 	return p
 }
 
-func (p *prefixes[T]) Offer(id string, v T) {
+func (p *prefixes[T]) offer(id string, v T) {
 	for _, n := range p.lengths {
 		prefix := id[:min(n, len(id))]
 		if found, ok := p.found[prefix]; ok && len(found) < 2 && !slices.Contains(found, v) {
@@ -36,7 +36,7 @@ func (p *prefixes[T]) Offer(id string, v T) {
 	}
 }
 
-func (p *prefixes[T]) Resolve() (out []T, err error) {
+func (p *prefixes[T]) resolve() (out []T, err error) {
 	for _, id := range slices.Sorted(maps.Keys(p.found)) {
 		switch len(p.found[id]) {
 		case 0:
@@ -55,27 +55,27 @@ func values(s *records.State, ids []string) (map[uint64][]records.Write, error) 
 		of    *records.Change
 		index int
 	}
-	p, crossed := NewPrefixes[place]("value", ids), map[place][]*records.Merged{}
+	p, crossed := newPrefixes[place]("value", ids), map[place][]*records.Merged{}
 	for r := range s.AllShown() {
 		// A conflict may list a write that is not notable, such as the mark of an edit.
 		conflict := s.InConflict(r)
 		for c := range r.All() {
 			for w := range c.Writes() {
 				if (r.Remembers(w) || !w.Dead()) && w.Notable() || conflict && c.Applied() && !w.Dead() && !w.IsReserve() {
-					p.Offer(w.Handle(), place{c, w.Index})
+					p.offer(w.Handle(), place{c, w.Index})
 				}
 			}
 		}
 		if purge, is := s.CrossedPurge(r); is {
 			at := place{purge.Of, purge.Index}
-			p.Offer(purge.Handle(), at)
+			p.offer(purge.Handle(), at)
 			crossed[at] = append(crossed[at], r)
 		}
 		for _, w := range slices.Concat(r.Recalled(r.Heads(nil)), s.SalvagedPast(r), s.HeldPast(r)) {
-			p.Offer(w.Handle(), place{w.Of, w.Index})
+			p.offer(w.Handle(), place{w.Of, w.Index})
 		}
 	}
-	places, err := p.Resolve()
+	places, err := p.resolve()
 	slices.SortStableFunc(places, func(a, b place) int { return records.NewestFirst(a.of, b.of) })
 	out, seen := map[uint64][]records.Write{}, map[place]bool{}
 	for _, at := range places {
@@ -160,7 +160,7 @@ func (e *Editor) choose(r *records.Merged, chosen []records.Write) error {
 		return err
 	}
 	var writes []Staged
-	h, at, spill := r.Heads(nil), map[string]int{}, SpillFrom(e.State, r)
+	h, at, spill := r.Heads(nil), map[string]int{}, spillFrom(e.State, r)
 	for _, w := range chosen {
 		if w = w.Plain(); w.Content() && w.Dead() {
 			w.Key = h.KeyFor(w.Key[0], w.Key[1:]) // The name may have been given another spelling since.

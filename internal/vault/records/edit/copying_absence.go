@@ -140,10 +140,10 @@ func hasTie(r *records.Merged, to uint64) bool {
 
 // purgeOnly purges those of a record's changes that pass. The others outlive it, as they would a concurrent purge.
 func purgeOnly(e *Editor, r *records.Merged, pass func(*records.Change) bool) {
-	spill := SpillFrom(e.State, e.State.Shown(r.ID()))
+	spill := spillFrom(e.State, e.State.Shown(r.ID()))
 	ids := map[uint64][]codec.ChangeID{}
-	for _, c := range ToPurge(r) {
-		if h := c.Header(); pass(c) && !spill.Spills(c) {
+	for _, c := range toPurge(r) {
+		if h := c.Header(); pass(c) && !spill.spills(c) {
 			ids[h.Record] = append(ids[h.Record], c.ID())
 		}
 	}

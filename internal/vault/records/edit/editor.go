@@ -132,8 +132,8 @@ func (e *Editor) EmitEach(writes map[uint64][]Staged) {
 	}
 }
 
-// Mention emits a list of writes, in place of those that a record has under a key.
-func (e *Editor) Mention(r *records.Merged, key string, flags byte, list []codec.Mention) {
+// mention emits a list of writes, in place of those that a record has under a key.
+func (e *Editor) mention(r *records.Merged, key string, flags byte, list []codec.Mention) {
 	h := e.Header(r.ID(), 1)
 	h.Flags = flags
 	for _, c := range codec.MentionCells(key, list) {
@@ -305,7 +305,7 @@ func discardIdleRemovals(r *records.Merged, h records.Heads, writes []Staged) []
 
 // adopt lets a write that names a record settle the held write that did so.
 func (e *Editor) adopt(r *records.Merged, w Staged) Staged {
-	spill := SpillFrom(e.State, r)
+	spill := spillFrom(e.State, r)
 	for _, c := range r.Live() {
 		if old, ok := c.Find(codec.KeyPath); ok && !c.Applied() && !old.Dead() && old.Value == r.Path() && !spill.of(old) {
 			w.Replaces = append(w.Replaces, c.ID())

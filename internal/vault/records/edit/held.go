@@ -77,13 +77,13 @@ type spill struct {
 	orHeld bool
 }
 
-// SpillFrom returns the test for a record's held writes.
-func SpillFrom(s *records.State, r *records.Merged) spill {
+// spillFrom returns the test for a record's held writes.
+func spillFrom(s *records.State, r *records.Merged) spill {
 	return spill{s: s, r: r, known: map[records.Slot]bool{}}
 }
 
-// Spills reports whether a purge must leave a held change alive, since a value of another record would die with it.
-func (sp spill) Spills(c *records.Change) bool {
+// spills reports whether a purge must leave a held change alive, since a value of another record would die with it.
+func (sp spill) spills(c *records.Change) bool {
 	return !c.Applied() && slices.ContainsFunc(c.AppendLive(nil), sp.of)
 }
 

@@ -69,8 +69,8 @@ func (e *Editor) purge(r *records.Merged) { e.purgeWith(r, e.EmitPurge) }
 
 // purgeWith is purge, with the function that writes the purge of each twin.
 func (e *Editor) purgeWith(r *records.Merged, emit func(record uint64, ids []codec.ChangeID)) {
-	spills := SpillFrom(e.State, r).Spills
-	seen := slices.DeleteFunc(ToPurge(r), spills)
+	spills := spillFrom(e.State, r).spills
+	seen := slices.DeleteFunc(toPurge(r), spills)
 	// A purge whose last parent is a held one passes for its acceptance.
 	slices.SortStableFunc(seen, func(a, b *records.Change) int { return records.FalseFirst(b.IsPurge(), a.IsPurge()) })
 	// A twin that this device has forgotten may still have history on another.
@@ -123,9 +123,9 @@ func twinsToPurge(s *records.State, r *records.Merged, purged []*records.Change)
 	return ids
 }
 
-// ToPurge lists the changes that a purge names, newest first. The record's history is among them: an
+// toPurge lists the changes that a purge names, newest first. The record's history is among them: an
 // old value is alive on a device that lacks the edit which replaced it, or holds that edit back.
-func ToPurge(r *records.Merged) (changes []*records.Change) {
+func toPurge(r *records.Merged) (changes []*records.Change) {
 	isKept := func(w records.Write) bool { return r.Remembers(w) || !w.Of.Applied() && !w.Erased() }
 	for c := range r.All() {
 		if _, stays := c.Find(codec.KeyPurged); stays && c.Applied() && c.Header().Count == 1 {
@@ -145,7 +145,7 @@ func (e *Editor) purgeWhole(r *records.Merged) error {
 		return err
 	}
 	e.purged[r] = true
-	e.leaveStubs(slices.DeleteFunc(ToPurge(r), SpillFrom(e.State, r).Spills))
+	e.leaveStubs(slices.DeleteFunc(toPurge(r), spillFrom(e.State, r).spills))
 	if len(e.State.Lacks()) == 0 {
 		e.purge(r)
 	} else { // Part of the record may be in the edits that were given up, and only a clock reaches that.

@@ -48,7 +48,7 @@ type erasing struct {
 
 func (e erasing) run() {
 	var ended []codec.ChangeID
-	for _, c := range ToPurge(e.r) {
+	for _, c := range toPurge(e.r) {
 		if e.voidedWithRecord(c) {
 			continue // To end it would confirm that purge, which a removal may yet hold.
 		}
@@ -94,7 +94,7 @@ func (e erasing) run() {
 		list = append(list, codec.Mention{ID: id, Writes: writes})
 	}
 	slices.SortFunc(list, func(a, b codec.Mention) int { return bytes.Compare(a.ID[:], b.ID[:]) })
-	e.Mention(e.r, codec.KeyErased, codec.ChangeExact, list)
+	e.mention(e.r, codec.KeyErased, codec.ChangeExact, list)
 	e.emitPurge(e.r.ID(), codec.ChangeExact, codec.PurgeCell(true), ended)
 }
 
@@ -125,7 +125,7 @@ func (e erasing) spareDates() {
 			since[w.FieldValue()] = e.r.Since(w)
 		}
 	}
-	for _, c := range ToPurge(e.r) {
+	for _, c := range toPurge(e.r) {
 		for w := range c.Writes() {
 			if date, is := since[w.FieldValue()]; is && w.IsValue() && c.Header().Time == date {
 				e.seen[c.ID()] &^= w.Bit()
@@ -137,9 +137,9 @@ func (e erasing) spareDates() {
 // leftovers returns, by key, the live writes that have an old value or name: removals, reserves of anything but a
 // present value, an import's hash of its values, and held writes, all of which have been discarded. It spares one that would take a value of another record with it.
 func (e erasing) leftovers() map[string]records.Heads {
-	byKey, spill := map[string]records.Heads{}, SpillFrom(e.State, e.r)
+	byKey, spill := map[string]records.Heads{}, spillFrom(e.State, e.r)
 	spill.orHeld = true
-	for _, c := range ToPurge(e.r) {
+	for _, c := range toPurge(e.r) {
 		for _, w := range c.AppendLive(nil) {
 			if !c.Applied() && spill.of(w) || e.voidedWithRecord(c) {
 				continue

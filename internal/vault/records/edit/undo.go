@@ -16,14 +16,14 @@ import (
 // history has been purged. A record that they created goes to the trash. It refuses a draft whose result fails checkUndo.
 func Undo(s *records.State, now int64, random io.Reader, edits ...string) (records.Draft, error) {
 	return Draft(s, now, random, func(e *Editor) error {
-		p, seen := NewPrefixes[uint64]("edit", edits), map[*records.Source]bool{}
+		p, seen := newPrefixes[uint64]("edit", edits), map[*records.Source]bool{}
 		for _, c := range s.AllChanges() {
 			if c.Applied() && !seen[c.Source()] {
 				seen[c.Source()] = true
-				p.Offer(c.Source().Rev.String(), c.Source().Edit)
+				p.offer(c.Source().Rev.String(), c.Source().Edit)
 			}
 		}
-		found, err := p.Resolve()
+		found, err := p.resolve()
 		if err != nil {
 			return err
 		}
@@ -330,7 +330,7 @@ func (u *reverting) write(e *Editor) {
 		e.Emit(e.Header(u.r.ID(), 1), u.beneath, nil)
 		e.Ticks++
 	}
-	e.Mention(u.r, codec.KeyPutBack, 0, u.repeated)
+	e.mention(u.r, codec.KeyPutBack, 0, u.repeated)
 	if ofImport := func(w records.Write) bool { return w.Of.Imported() }; u.repeated == nil && !u.trashed && slices.ContainsFunc(u.written, ofImport) {
 		// An empty list still tells the next import that this is an undo.
 		e.Emit(e.Header(u.r.ID(), 1), []Staged{Over(u.heads, codec.Cell{Key: codec.KeyPutBack})}, nil)

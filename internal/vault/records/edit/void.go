@@ -68,7 +68,7 @@ func (e *Editor) copyOf(w records.Write) codec.Cell {
 // voidHeldCopies lists the changes of a record that is discarded whole.
 func (e *Editor) voidHeldCopies(r *records.Merged) {
 	var list []codec.Mention
-	for _, id := range e.withOriginals(ToPurge(r)) {
+	for _, id := range e.withOriginals(toPurge(r)) {
 		list = append(list, codec.Mention{ID: id, Writes: codec.OnlyHeldCopies})
 	}
 	e.listPurged(r.ID(), list)
@@ -112,7 +112,7 @@ func Sweep(s *records.State, now int64, random io.Reader, final func(records.Ori
 	due := map[uint64][]codec.ChangeID{}
 	for _, c := range s.Void() {
 		id := c.Header().Record
-		if isFinal(s, c, final) && !SpillFrom(s, nil).Spills(c) {
+		if isFinal(s, c, final) && !spillFrom(s, nil).spills(c) {
 			due[id] = append(due[id], c.ID())
 		}
 	}

@@ -23,8 +23,8 @@ type Skipped struct {
 	Files []NamedFile
 }
 
-// Covers reports whether the record makes it needless to import an entry that it equals.
-func Covers(r *records.Merged, in Entry) bool {
+// covers reports whether the record makes it needless to import an entry that it equals.
+func covers(r *records.Merged, in Entry) bool {
 	return r != nil && r.Visible() && (!r.Trashed() || in.Trashed)
 }
 
@@ -54,7 +54,7 @@ func (im *importer) at(path string) map[string]*alike {
 		}
 		h := r.Heads(nil)
 		// An export also has the attachments that a conflict hides.
-		for _, key := range slices.Compact([]string{contents(h.Fields(), FilesOf(h)), contents(h.Fields(), allFilesOf(h))}) {
+		for _, key := range slices.Compact([]string{contents(h.Fields(), filesOf(h)), contents(h.Fields(), allFilesOf(h))}) {
 			if found[key] == nil {
 				found[key] = &alike{}
 			}
@@ -69,17 +69,17 @@ func (im *importer) at(path string) map[string]*alike {
 // after it was renamed or edited.
 func (im *importer) duplicate(in Entry, fingerprint string) *alike {
 	if there := im.at(in.Path); there != nil {
-		if same := there[contents(in.Fields, in.Files)]; same != nil && Covers(same.records[0], in) {
+		if same := there[contents(in.Fields, in.Files)]; same != nil && covers(same.records[0], in) {
 			return same
 		}
 	}
-	if r := im.known[fingerprint]; Covers(r, in) {
+	if r := im.known[fingerprint]; covers(r, in) {
 		return &alike{records: []*records.Merged{r}}
 	}
 	// A last version that equals the present one only dates it, and dates make no other entry.
 	if last := len(in.History) - 1; last >= 0 && maps.Equal(in.History[last].Fields, in.Fields) {
 		in.History = in.History[:last]
-		if r := im.known[in.Fingerprint()]; Covers(r, in) {
+		if r := im.known[in.Fingerprint()]; covers(r, in) {
 			return &alike{records: []*records.Merged{r}}
 		}
 	}

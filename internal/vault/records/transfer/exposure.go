@@ -29,8 +29,8 @@ type Reader struct {
 	noted bool
 }
 
-// Knew reports whether the device could read a value, where it is or where it was taken from.
-func (r Reader) Knew(w records.Write) bool {
+// knew reports whether the device could read a value, where it is or where it was taken from.
+func (r Reader) knew(w records.Write) bool {
 	source, date := w.Of.Source(), w.Of.Header().Time
 	if ref := source.Original(); ref.Seq != 0 && r.Read(records.Origin{Author: ref.Author, Seq: ref.Seq, Rev: ref.Hash, Time: date}) {
 		return true
@@ -43,8 +43,8 @@ func (r Reader) Knew(w records.Write) bool {
 	return r.Read(source.Origin) || date <= r.Until && (rewritten || source.Time > r.Until) || r.Late(date) && (rewritten || r.noted || !r.Late(source.Time))
 }
 
-// ValuesOf yields all that a record's fields have or have had, held values too.
-func ValuesOf(r *records.Merged) iter.Seq[records.Write] {
+// valuesOf yields all that a record's fields have or have had, held values too.
+func valuesOf(r *records.Merged) iter.Seq[records.Write] {
 	return func(yield func(records.Write) bool) {
 		for c := range r.All() {
 			for w := range c.Writes() {
@@ -65,12 +65,12 @@ type Known struct {
 // SurveyExposure finds which of some texts those devices could read, in any field of any record.
 func SurveyExposure(s *records.State, readers []Reader, texts map[string]bool) *records.Survey[Known] {
 	return records.NewSurvey(s, func(r *records.Merged, emit func(string, Known)) {
-		for w := range ValuesOf(r) {
+		for w := range valuesOf(r) {
 			if !texts[w.Value] {
 				continue
 			}
 			for _, reader := range readers {
-				if reader.Knew(w) {
+				if reader.knew(w) {
 					emit(reader.Name, Known{strings.Clone(w.Value), reader.Name, reader.Unsure})
 				}
 			}

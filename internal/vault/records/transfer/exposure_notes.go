@@ -17,8 +17,8 @@ const dateSize = 8
 // unsureMark follows the dates of a Reader that is unsure.
 const unsureMark = "?"
 
-// Notes returns the notes for a device, given the dates after Until of the moved values that it knew.
-func (r Reader) Notes(late []int64) (notes []codec.Cell) {
+// notes returns the notes for a device, given the dates after Until of the moved values that it knew.
+func (r Reader) notes(late []int64) (notes []codec.Cell) {
 	late = slices.Compact(slices.Sorted(slices.Values(append(late, r.Until))))
 	for some := range slices.Chunk(late, records.TicketsPerNote) {
 		dates := binary.BigEndian.AppendUint64(nil, uint64(r.Until))

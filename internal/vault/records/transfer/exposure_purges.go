@@ -16,7 +16,7 @@ func Outlast(s *records.State, now int64, random io.Reader, removed []Reader, pu
 	for _, reader := range append(Noted(s), removed...) {
 		if dates := reader.copiesOf(s, purged); dates != nil {
 			reader.Until = 0 // The note must say no more than these dates.
-			for _, c := range reader.Notes(dates) {
+			for _, c := range reader.notes(dates) {
 				notes = append(notes, edit.Over(s.Notes(), c))
 			}
 		}
@@ -49,13 +49,13 @@ func recordsOf(s *records.State, d records.Draft) map[*records.Merged]bool {
 func (r Reader) copiesOf(s *records.State, from map[*records.Merged]bool) (dates []int64) {
 	known := map[string]bool{}
 	for record := range from {
-		for w := range ValuesOf(record) {
-			known[w.Value] = known[w.Value] || isSecret(w) && r.Knew(w)
+		for w := range valuesOf(record) {
+			known[w.Value] = known[w.Value] || isSecret(w) && r.knew(w)
 		}
 	}
 	for record := range s.AllShown() {
-		for w := range ValuesOf(record) {
-			if known[w.Value] && !r.Knew(w) {
+		for w := range valuesOf(record) {
+			if known[w.Value] && !r.knew(w) {
 				dates = append(dates, w.Of.Header().Time)
 			}
 		}

@@ -19,13 +19,13 @@ func (m *mover) readerNotes() (notes []codec.Cell) {
 	for _, reader := range readers {
 		var late []int64
 		for r := range m.from.AllShown() {
-			for w := range ValuesOf(r) {
-				if date := w.Of.Header().Time; date > reader.Until && m.taken.cover(w) && reader.Knew(w) {
+			for w := range valuesOf(r) {
+				if date := w.Of.Header().Time; date > reader.Until && m.taken.cover(w) && reader.knew(w) {
 					late = append(late, date)
 				}
 			}
 		}
-		notes = append(notes, reader.Notes(late)...)
+		notes = append(notes, reader.notes(late)...)
 	}
 	had := m.to.Notes()
 	return slices.DeleteFunc(notes, func(c codec.Cell) bool { return len(had.Of(c.Key)) > 0 })

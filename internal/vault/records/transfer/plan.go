@@ -109,7 +109,7 @@ func (im *importer) readVault() {
 func (im *importer) readEntries(entries []Entry) error {
 	uses, steps := make(map[itemID]int, len(entries)), make([]step, len(entries))
 	for i, entry := range entries {
-		in, err := entry.Clean()
+		in, err := entry.clean()
 		if err != nil {
 			return fmt.Errorf("%q: %w", in.Path, err)
 		}

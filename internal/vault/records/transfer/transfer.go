@@ -119,8 +119,8 @@ func cleanFields(fields map[string]string) (map[string]string, error) {
 	return out, nil
 }
 
-// Clean returns a copy of the entry with valid names. Values are never altered.
-func (in Entry) Clean() (out Entry, err error) {
+// clean returns a copy of the entry with valid names. Values are never altered.
+func (in Entry) clean() (out Entry, err error) {
 	out = in
 	out.Path, out.Files, out.History = cleanName(in.Path, records.MaxPath), slices.Clone(in.Files), slices.Clone(in.History)
 	if len(in.Source.Product) > maxSource || len(in.Source.ID) > maxSource {

@@ -225,12 +225,12 @@ func (v *Vanished) cameUnmarked(r *records.Merged) bool {
 			}
 		}
 	}
-	was := EntryOf(records.Named{Name: r.Path(), Merged: r}, r.Heads(nil))
-	clean, err := was.Clean()
+	was := entryOf(records.Named{Name: r.Path(), Merged: r}, r.Heads(nil))
+	clean, err := was.clean()
 	return err == nil && slices.ContainsFunc(v.imported[clean.Fingerprint()], func(now *records.Merged) bool {
 		h := now.Heads(nil)
 		sameFile := func(a, b NamedFile) bool { return a.Name == b.Name && a.Digest == b.Digest }
-		return Covers(now, was) && maps.Equal(h.Fields(), was.Fields) && slices.EqualFunc(FilesOf(h), clean.Files, sameFile)
+		return covers(now, was) && maps.Equal(h.Fields(), was.Fields) && slices.EqualFunc(filesOf(h), clean.Files, sameFile)
 	})
 }
 
