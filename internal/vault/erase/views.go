@@ -16,11 +16,9 @@ type HorizonView interface {
 type EraserView interface {
 	Unconfirmed() []agreement.Removal
 	ConfirmRemoval(removal format.Hash) error
-	AwaitsConfirming(m *membership.Member) bool
 	IsRetired(m *membership.Member) bool
 	ConfirmRetirement(m *membership.Member) error
 	NamesInDoubt(m *membership.Member) []string
-	ConfirmRenames(renames ...format.Hash)
 	ErasingWait() agreement.Wait
 	KeepsInAttic(name string) bool
 	TimeKept(names []string) (expired []string)

@@ -85,9 +85,6 @@ func (w Write) Dead() bool  { return w.Of.dead&w.Bit() != 0 }
 // Applied reports whether a change takes effect, and is not held.
 func (c *Change) Applied() bool { return c.src.standing == applied }
 
-// HeldAsSigned reports whether a change is held in the revision by which its author made it.
-func (c *Change) HeldAsSigned() bool { return c.src.standing == HeldForNow && !c.copied }
-
 func (c *Change) Header() codec.Header {
 	r := codec.Reader{Rest: c.raw}
 	return r.Header()

@@ -67,7 +67,6 @@ type UnreadView interface {
 	WasOwnKey(key format.PublicKey) bool
 	NoteFormerKeys(keys []format.PublicKey)
 	MayBeMet(u Unmet) bool
-	HasUnmet() bool
 	NoteUnopened(id format.DeviceID, counter uint64)
 	NoteForgetful(p *peers.Peer, place crypt.Secret, counter, next uint64)
 	NoteUnopenedStranger()
