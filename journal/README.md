@@ -8,7 +8,7 @@ To understand today's design, start with these:
 - **What no device guesses:** [erasing by agreement](erasing-by-agreement.md), [exact cuts](exact-cuts.md), [the paper key's list](the-roll.md) and [the version gate](version-gate.md).
 - **Why a lie shows:** [fork consistency](fork-consistency.md), and [when `sync` may succeed](what-sync-claims.md).
 - **Speed and scale:** [datagrams](datagrams.md), [a crowd](crowd.md), [measuring the link](measuring-the-link.md) and [the whole storm](where-the-storms-time-goes.md).
-- **The code's shape:** [the move](the-move.md) and [the replica](replica.md).
+- **The code's shape:** [the move](the-move.md), [the replica](replica.md) and [joining its parts](joining-the-parts.md).
 
 [bugs/](bugs/README.md) has a file for each bug, and an index of which are open.
 
@@ -116,6 +116,7 @@ To understand today's design, start with these:
 | | [large-vaults](large-vaults.md) | keeping work that grows with the vault out of an edit's way |
 | | [listing-and-filling](listing-and-filling.md) | listing 30,000 records, and merging only one site |
 | Programs | [replica](replica.md) | splitting what is accepted from when it is sent |
+| | [joining-the-parts](joining-the-parts.md) | half as many packages in the vault |
 | | [one-account-of-doubt](one-account-of-doubt.md) | one list of what a device lacks, for every client |
 | | [what-a-follower-brings](what-a-follower-brings.md) | one rule for the values that a move left behind |
 | | [a-purge-leaves-stubs](a-purge-leaves-stubs.md), [a-purge-after-the-backup](a-purge-after-the-backup.md) | purges that cross a copy or a recovery |
