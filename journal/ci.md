@@ -12,7 +12,7 @@ All figures here are from a machine of 32 cores with a load of 150 to 680, so on
 | Planted bugs, 530 s | The go command compiles every importer of a changed package. For a bug in `records` that took 84 s of processor time, of which linking is 3 | Only the bug's package is compiled, and linked with the others as they were |
 
 The linker compares a fingerprint of what each package exports, so it refuses a mix that would be wrong, and the whole build is the fallback.
-At first 12 of 29 bugs needed that. Eight of them had removed a line, which moves the declarations below. With the lines kept, 28 of 83 did.
+At first 12 of 29 bugs needed that. Eight of them had removed a line, which moves the declarations below. With the lines kept, 56 of 166 did.
 
 Tried and dropped: without inlining a build took a third less, but the simulator ran half as long again. Without optimising as well, builds gained nothing more.
 
@@ -37,3 +37,8 @@ Now all that can be is compiled first, and the tests that only compute run after
 
 At loads of 450 to 680, where one step of a device took a second, the fleet's runs missed the promised 30 s in 5 of about 50. Once three forgeries were logged by nobody, and once a light device missed a storm's end.
 Two tests of `server` stalled for over 16 s, and met the default limit on a handshake. These limits are the product's own, and were left.
+
+## What CI skips
+
+With its tools installed, only measurements that want a flag, the importer's test of outside samples, and one step of the page that looks inside Firefox.
+One test needed 32 bits, and so never ran. `arm-check` now runs it.
