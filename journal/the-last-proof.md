@@ -18,36 +18,36 @@ A run ends with a removal, or with a browser's profile put back. The later runs 
 
 ## Counts
 
-29 runs finished, each with a fresh seed, on four builds of the last day. 6 had the fix. Other work kept the machine's load at 300 to 670.
+32 runs finished, each with a fresh seed, on four builds of the last day. 10 had the fix. Other work kept the machine's load at 300 to 670.
 
 | What | In all |
 |---|---|
-| Confirmed saves | 16,045: 3,092 in browsers, and 6,286 on native devices without UDP |
-| Listings; `sync`s | 27,741; 4,052 |
-| Faults of native devices | 866: killed, stopped, paused, cut off, slowed, a new address, no UDP, blackouts |
-| Faults of browsers | 401: most of those, and a reload, a second tab, a killed tab or network process, a full quota |
-| Faults of servers | 1,097, with 321 hangs, 197 drains, 82 deaths and 151 spells of nine kinds of lying |
-| The keeper | killed 50 times, and hung 52; 574 editions |
-| Datagrams that gateways returned | at least 270,637 |
+| Confirmed saves | 18,239: 3,583 in browsers, and 7,118 on native devices without UDP |
+| Listings; `sync`s | 31,221; 4,558 |
+| Faults of native devices | 949: killed, stopped, paused, cut off, slowed, a new address, no UDP, blackouts |
+| Faults of browsers | 437: most of those, and a reload, a second tab, a killed tab or network process, a full quota |
+| Faults of servers | 1,243, with 355 hangs, 256 drains, 90 deaths and 165 spells of nine kinds of lying |
+| The keeper | killed 56 times, and hung 55; 642 editions |
+| Datagrams that gateways returned | at least 294,866 |
 
 ## Verdicts
 
 | Promise | Stated in | Checks | Violations |
 |---|---|---|---|
-| A confirmed save survives crashes, and reaches every device | README 1 | 361,592 | 0 |
-| Synced means on another device that keeps its storage. 1,684 claims met disks that could fetch nothing | README 1, phone | 11,645 | 0 |
-| No value or member that a paired device did not sign | README 2 | 1,413,071 | 0 |
-| A removed device's saves do not apply | README 2 | 375 | 0 |
-| No value goes back | README 3 | 1,349,495 | 0 |
-| A fork is flagged, and both sides are kept | README 4 | 196 | 0 |
-| Two sound devices agree within 30 s, whatever the servers do | README 5, gateways | 22,733 | 0 |
-| All have one head within 30 s of their own faults ending | README 5 | 186 | 1 |
-| No `sync` exits 0 without an edit that was called left | networks | 4,184 | 0 |
-| No alarm, doubt or conflict without a cause. 29 liars were proved, and no honest server | security | 39,504 | 0 |
-| Histories and attachments are whole at the end | cli | 86,403 | 0 |
-| Serials rise, anchors stay listed, and the keeper admits, drains, retires and restores | pools | 4,635 | 0 |
-| Devices find a pool whose servers are all new | pools | 6 | 1 |
-| No crash, hang or needless error | cli | 68,762 | 2 |
+| A confirmed save survives crashes, and reaches every device | README 1 | 418,564 | 0 |
+| Synced means on another device that keeps its storage. 1,887 claims met disks that could fetch nothing | README 1, phone | 13,230 | 0 |
+| No value or member that a paired device did not sign | README 2 | 1,634,075 | 0 |
+| A removed device's saves do not apply | README 2 | 425 | 0 |
+| No value goes back | README 3 | 1,579,288 | 0 |
+| A fork is flagged, and both sides are kept | README 4 | 210 | 0 |
+| Two sound devices agree within 30 s, whatever the servers do | README 5, gateways | 25,951 | 0 |
+| All have one head within 30 s of their own faults ending | README 5 | 205 | 1 |
+| No `sync` exits 0 without an edit that was called left | networks | 4,795 | 0 |
+| No alarm, doubt or conflict without a cause. 31 liars were proved, and no honest server | security | 44,417 | 0 |
+| Histories and attachments are whole at the end | cli | 98,026 | 0 |
+| Serials rise, anchors stay listed, and the keeper admits, drains, retires and restores | pools | 5,108 | 0 |
+| Devices find a pool whose servers are all new | pools | 9 | 1 |
+| No crash, hang or needless error | cli | 77,430 | 2 |
 
 A check is one comparison, and most repeat on the same values. The longest that a sound device was seen without a save was 10.6 s with UDP, 16.4 s without, and 20.7 s in a browser.
 
@@ -56,10 +56,12 @@ A check is one comparison, and most repeat on the same values. The longest that 
 - **Browsers did not follow a pool whose servers were all replaced.** That is the bug above. It showed in five directed runs, which are not in the table.
 - **A one-shot `sync` ran 17 and 20 s past its `--timeout`,** at a load of over 400 on 32 cores. Its threads were waiting for a processor or for the disk.
   In a busy vault it makes six to eight more flushes after the deadline: with 1, 100, 300 and 600 ms for each, `--timeout 8s` took 2, 10, 12 and 16 s. That is not fixed.
-  After the first, the checker took off the time that the kernel counted as waiting for a processor, and listed such cases apart. It passed 2 in that way.
+  After the first, the checker took off the time that the kernel counted as waiting for a processor, and listed such cases apart. It passed 3 in that way.
 - **With the fix, one browser had no new edition 37 s after every server had gone.** The harness had given its `sync` 6 s, where the page gives 20. A device asks only once its dials have failed, and outside a `sync` 15 to 30 s after that.
   That this browser's dials had not failed in time is inferred from its paths. The harness now gives 20 s, as the page does.
-- **One run did not finish,** and is left out of the counts. A tab took over 3 s to let go of the vault, the page offered "Open it" again, and the script did not press it. It now does.
+- **Once, six devices lacked an attachment for over 40 s,** though their heads agreed in 4 s. The check was wrong: only the one-shot device had the file, and a blackout had cut its `sync` short. It came with that device's next `sync`. The check now allows that case alone.
+- **Two runs did not finish,** and are left out of the counts. In one, a tab took over 3 s to let go of the vault, the page offered "Open it" again, and the script did not press it. It now does.
+  In the other, a new browser's first page stayed blank. That is not traced. Its interface had only just come up, so the script now waits 3 s.
 
 An earlier draft of the harness ran out of time because two of a vault's three anchors had died. Every `sync` there exited 7 after its whole timeout, as the manual says.
 
@@ -75,5 +77,5 @@ an altered attachment, a repeated serial, a sound server retired, heads that dif
 - A liar has no WebSocket, so no browser has a lying gateway. Forgeries are counted at both ends, but not matched one by one with the logs.
 - Outside a blackout or a turn, a false "synced" that came true before the peers' next look would pass. In hot records the check of lateness accepts any value that is not older.
 - A fork is looked for once heads agree, and not in the first exchange. A mailbox that lies and is not proved counts as no violation.
-- A `sync` that fails needlessly is only counted. Of all, 64 named a sound mailbox as unread. The two that were traced had 7 s: one had three of its relays out, and one was a browser that had just come online and had not opened its standby mailboxes.
+- A `sync` that fails needlessly is only counted. Of all, 83 named a sound mailbox as unread. The two that were traced had 7 s: one had three of its relays out, and one was a browser that had just come online and had not opened its standby mailboxes.
 - No NAT, distance, proxy, restored keeper, moved or emptied server, native restore, renewal, recovery or erasing of purged bytes.
