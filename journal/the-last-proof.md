@@ -18,7 +18,7 @@ A run ends with a removal, or with a browser's profile put back. The later runs 
 
 ## Counts
 
-32 runs finished, each with a fresh seed, on four builds of the last day. 10 had the fix. Other work kept the machine's load at 300 to 670.
+32 runs finished, each with a fresh seed, on four builds of the last day. Nine had the fix. Other work kept the machine's load at 300 to 670.
 
 | What | In all |
 |---|---|
