@@ -30,6 +30,9 @@ import (
 // farewellWait bounds the sync that tells the old vault of a move.
 const farewellWait = 15 * time.Second
 
+// errSlotsUnread puts off a move. The new vault has other mailbox slots, and the old one never syncs again.
+var errSlotsUnread = errs.Also(errors.New("this device has yet to read the mailboxes for edits that a removed device, or its own earlier keys, may have left there"), ErrUnreached)
+
 // Move is an edit which says that the owner has moved to a new vault. Any paired device can write one, a stolen one too.
 type Move struct {
 	Device   string    `json:"device"`
@@ -98,6 +101,9 @@ func (v *Vault) PlanMove() (MovePlan, error) {
 	})}
 	err = v.asFormer(func(c *core.Core, from transfer.FormerVault) error {
 		plan.Warnings = append(leftBehind(c), unmovable(from)...)
+		if err := awaitSlots(c, from); err != nil {
+			plan.Warnings = append(plan.Warnings, err.Error())
+		}
 		if err := awaitOthers(c, from); err != nil {
 			plan.Waits = err.Error()
 		}
@@ -113,6 +119,14 @@ func (v *Vault) PlanMove() (MovePlan, error) {
 func awaitOthers(c *core.Core, from transfer.FormerVault) error {
 	c.Replica.Inform(from.State)
 	return from.AwaitAll()
+}
+
+// awaitSlots refuses a move that would leave behind edits which no follower can bring.
+func awaitSlots(c *core.Core, _ transfer.FormerVault) error {
+	if c.Replica.Places.HasUnreadAbandoned() {
+		return errSlotsUnread
+	}
+	return nil
 }
 
 // unmovable names the attachments that this device could not give to another. It needs the lock.
@@ -146,12 +160,13 @@ func (v *Vault) asFormer(f func(*core.Core, transfer.FormerVault) error) error {
 //
 // On success the Vault is closed, as it may be after an error: Open the folder again. The unlock key and the subscription end.
 //
-// Sync first: it fails with ErrUnconfirmed while another device may not have heard of a purge or the like.
+// Sync first: it fails with ErrUnconfirmed while another device may not have heard of a purge or the like,
+// and with ErrUnreached while this one has yet to read what a removed device may have left in the mailboxes.
 func (v *Vault) ReplacePaperKey(ctx context.Context, passphrase []byte, show func(paperKey string) error) error {
 	if err := v.Unlock(passphrase); err != nil {
 		return err
 	}
-	if err := v.asFormer(awaitOthers); err != nil {
+	if err := cmp.Or(v.asFormer(awaitOthers), v.asFormer(awaitSlots)); err != nil {
 		return err
 	}
 	return v.ReplacePaperKeyAnyway(ctx, passphrase, show)

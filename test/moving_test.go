@@ -338,3 +338,28 @@ func testTheOldStoreCanOnlyBeRead(t *testing.T) {
 	w.fails("a save", err, keystead.ErrReadOnly)
 	w.fails("a sync", a.Sync(w.context(a)), keystead.ErrReadOnly)
 }
+
+func TestAMoveWaitsForARemovedDevicesSlots(t *testing.T) {
+	virtual(t, testAMoveWaitsForARemovedDevicesSlots)
+}
+
+func testAMoveWaitsForARemovedDevicesSlots(t *testing.T) {
+	w := newWorld(t, 1, 1)
+	laptop, phone := w.takingTurns()
+	w.refuse(laptop, w.listedMailboxes()...)
+	w.leaveNews(phone)
+	w.ok(laptop.RemoveDevice("d1"))
+
+	plan, err := laptop.PlanMove()
+	if w.ok(err); len(plan.Warnings) != 1 {
+		t.Errorf("the plan warns of %q", plan.Warnings)
+	}
+	w.fails("a move before the slots are read", laptop.ReplacePaperKey(w.context(laptop), passphrase, func(string) error { return nil }), keystead.ErrUnreached)
+
+	w.refuse(laptop)
+	_ = laptop.Sync(w.context(laptop)) // It has no peer left, so the held copy is local-only.
+	w.replace(laptop)
+	if held := w.heldTexts(laptop); !slices.ContainsFunc(held, func(text string) bool { return strings.HasPrefix(text, "bank password new ") }) {
+		t.Errorf("the new vault holds %q", held)
+	}
+}

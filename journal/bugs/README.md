@@ -477,6 +477,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [A busier device's edits pass for the newest](a-busier-devices-edits-pass-for-the-newest.md)
 - [A cancelled `ReceivePush` returns before it has let go of the folder](a-cancelled-wake-keeps-the-folder.md)
 - [A check-in drops a left edit before it is uploaded again](a-check-in-drops-a-left-edit.md)
+- [A recovery or a new paper key forgot to read a removed device's slots](a-recovery-or-move-forgets-unread-slots.md)
 - [A checkpoint changes whether undo deletes a record again](a-checkpoint-changes-whether-undo-deletes-again.md)
 - [A checkpoint put an accepted value back in conflict](a-checkpoint-revives-an-accepted-value.md)
 - [A site that was cleared during a save stalled the vault for a minute, or left every later call in doubt](a-cleared-site-stalls-a-save-for-a-minute.md)

@@ -113,7 +113,7 @@ func (a *app) planMove(round roundFlags) (plan keystead.MovePlan, err error) {
 	}
 	plan, err = ask(a, ops.PlanMove) // first, so that no prompt for the passphrase uses up the time
 	began := time.Now().Truncate(time.Millisecond)
-	if err == nil && !round.skip && len(plan.Others) > 0 {
+	if err == nil && !round.skip && len(plan.Others)+len(plan.Warnings) > 0 {
 		p := progress.Start("syncing")
 		_, _ = call(a, ops.Sync, began.Add(round.timeout)) // The plan says how far it got.
 		p.Stop()
@@ -177,6 +177,8 @@ func (a *app) replacePaperKey(anyway bool) (key string, err error) {
 	switch {
 	case err == nil:
 		return key, nil
+	case errors.Is(err, keystead.ErrUnreached) && key == "":
+		err = exit.WithHint(err, "run this again once they answer (`keystead doctor` says what is in the way); --no-sync moves at once, and such edits may then be lost")
 	case key == "":
 	case errors.Is(err, keystead.ErrMaybeSaved):
 		err = exit.WithHint(err, "nothing is lost; once the disk works, `keystead paper-key check` says whether that key is this folder's, and if not, run this again")

@@ -3,14 +3,12 @@ package driver
 import (
 	"cmp"
 	"errors"
-	"slices"
 
 	"keystead.example/keystead/internal/device/errs"
 	"keystead.example/keystead/internal/host/storage"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/replica"
-	"keystead.example/keystead/internal/vault/servers"
 )
 
 // errKeepsOthers refuses to retire a folder with stores or files that have been set aside, of which no other device has a copy.
@@ -40,7 +38,7 @@ func (d *Driver) hasReadSlots(c *core.Core) bool {
 	if c.Scheduler.LeavesInMailboxes() && read.Got == 0 { // A round that is set to use no servers needs none.
 		return false
 	}
-	return read.Enough() && !slices.ContainsFunc(c.Replica.Places.Abandoned(), func(a *servers.Abandoned) bool { return !a.Read })
+	return read.Enough() && !c.Replica.Places.HasUnreadAbandoned()
 }
 
 // checkNothingAside needs the lock.

@@ -129,6 +129,20 @@ func (pl *Places) NoteRemoved(leaving ...*membership.Member) {
 	}
 }
 
+// RecallRemoved comes before such a recovery too. It takes over the slots of removed devices that the backup's writer had yet to read.
+func (pl *Places) RecallRemoved(writer StoredVisits) {
+	recalled := map[format.DeviceID]bool{}
+	for _, a := range writer.Abandoned {
+		if a == nil || !a.Lost || recalled[a.Writer] { // Any past member can have written the list.
+			continue
+		}
+		if m := pl.trust.Roster().Get(a.Writer); m != nil && !m.Paired() {
+			a.Link, a.Age, a.Read, recalled[m.ID] = m.LinkDH, pl.age(), false, true
+			pl.addAbandoned(a)
+		}
+	}
+}
+
 // InheritAbandoned takes over the slots of the folder's earlier store, and those that it had yet to read.
 // known is as in Abandoned, for that store's last keys.
 func (pl *Places) InheritAbandoned(old *Places, known map[wire.Name]uint64) {
@@ -201,6 +215,11 @@ func (pl *Places) unexpired() []*Abandoned {
 // Abandoned returns those that are still to be read, and whose writers are known.
 func (pl *Places) Abandoned() []*Abandoned {
 	return slices.DeleteFunc(pl.unexpired(), func(a *Abandoned) bool { return pl.trust.Roster().Get(a.Writer) == nil })
+}
+
+// HasUnreadAbandoned reports whether the mailboxes may have edits that nobody but this device will look for.
+func (pl *Places) HasUnreadAbandoned() bool {
+	return slices.ContainsFunc(pl.Abandoned(), func(a *Abandoned) bool { return !a.Read })
 }
 
 // IsAbandonedKey reports whether a link key is needed to read one, now or later.

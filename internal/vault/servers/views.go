@@ -38,6 +38,7 @@ type PlacesView interface {
 	SetSwept(wall int64)
 	FormerPlaces() []Former
 	Abandoned() []*Abandoned
+	HasUnreadAbandoned() bool
 	PlacesOfAbandoned(a *Abandoned) []crypt.Secret
 	SetUnread(a *Abandoned, box wire.Name, left []wire.Mark)
 	ForgetAbandoned(a *Abandoned)
