@@ -25,6 +25,7 @@ The letter gives the kind: **L** lost data or a false "synced", **S** security, 
 - [Damage to both copies of an act or a seal cost more than was in them](a-lost-sector-can-cost-a-sole-device-more.md)
 - [After some 60 renewals, a newcomer is not told that it is suspended](a-newcomer-beyond-the-welcome-is-not-told.md)
 - [If a remover is lost before it reads, nobody reads the removed device's slots](a-remover-is-lost-before-it-reads.md)
+- [While a restored device waits for a gone peer, its other peer shows edits as local-only](a-restored-devices-wait-keeps-its-peer-local-only.md)
 - [A keeper that is put back from a backup signs before it has caught up, and a sync can then miss an edit](a-restored-keeper-signs-before-it-has-caught-up.md)
 - [A removed device under new keys can fail a newcomer's `sync` for a week](a-thief-poses-as-a-stranger.md)
 - [A thief can use up a vault's identities](a-thief-uses-up-the-identities.md)
