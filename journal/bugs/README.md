@@ -21,7 +21,6 @@ The letter gives the kind: **L** lost data or a false "synced", **S** security, 
 - [A large edit is late beside mailboxes that answer datagrams and take no connection](a-large-edit-is-late-beside-undialled-mailboxes.md)
 - [A removed device's late edit can still apply, and is then in doubt](a-late-edit-can-still-apply.md)
 - [What a lost device had left is never read once it is removed](a-lost-devices-left-edit-is-never-read.md)
-- [What a lost device left under keys that its remover never saw is not read](a-lost-devices-new-keys-are-not-read.md)
 - [Damage to both copies of an act or a seal cost more than was in them](a-lost-sector-can-cost-a-sole-device-more.md)
 - [After some 60 renewals, a newcomer is not told that it is suspended](a-newcomer-beyond-the-welcome-is-not-told.md)
 - [If a remover is lost before it reads, nobody reads the removed device's slots](a-remover-is-lost-before-it-reads.md)
@@ -498,6 +497,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [A device that is cut off does not ask the publisher](a-cut-off-device-does-not-ask-the-publisher.md)
 - [Behind a proxy, a daemon did not notice lost connections while a peer was off](a-dead-tunnel-behind-a-proxy-is-not-noticed.md)
 - [A deposit that was shown as expired too soon passed for read](a-deposit-that-expires-early-is-never-read.md)
+- [What a lost device left under keys that its remover never saw was not read](a-lost-devices-new-keys-are-not-read.md)
 - [A device that never goes online raises no `stale`](a-device-that-stays-offline-raises-no-stale.md)
 - [A discarded purge was held again](a-discarded-purge-is-held-again.md)
 - [`history --field` said "not found" of a field that is in doubt](a-doubted-field-is-plainly-not-found.md)

@@ -7,6 +7,7 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/peering"
 	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/servers"
 )
 
 // An abandoned deposit is one that its writer no longer stands for, so no statement will lead anybody to it. It is read like
@@ -42,6 +43,7 @@ func (b *Mailbox) readAfresh(o *Offer) *inheritance {
 }
 
 // noteAbandoned takes the slots of earlier keys from an answer, by the link keys that their heads claim.
+// Those of a lost device's heirs count as its own.
 func (b *Mailbox) noteAbandoned(answer Answer, slots map[format.PublicKey][]*wire.Slot) {
 	r, box := b.x.replica, b.path.Channel
 	for _, a := range r.Places.Abandoned() {
@@ -49,16 +51,24 @@ func (b *Mailbox) noteAbandoned(answer Answer, slots map[format.PublicKey][]*wir
 		if answer.Err != nil || a.IsRead(box) {
 			continue
 		}
-		for _, s := range slots[r.Roster().Get(a.Writer).LinkDH] {
-			if !shown && s.Counter > a.Known[box]+b.offset(a.Writer) {
+		for _, s := range answer.Slots {
+			if !shown && b.isToBeRead(a, s, slots) {
 				left = append(left, s.Mark())
 			}
-			if slices.Contains(left, s.Mark()) && !slices.ContainsFunc(b.abandoned, func(in *inheritance) bool { return in.mark == s.Mark() }) {
+			if len(s.Head) > 0 && slices.Contains(left, s.Mark()) && !slices.ContainsFunc(b.abandoned, func(in *inheritance) bool { return in.mark == s.Mark() }) {
 				b.abandoned = append(b.abandoned, &inheritance{head: s.Head, mark: s.Mark(), length: firstRange, of: a})
 			}
 		}
 		r.Places.SetUnread(a, box, slices.DeleteFunc(left, func(m wire.Mark) bool { return b.memory().Receipt.Find(m.Slot) != m }))
 	}
+}
+
+func (b *Mailbox) isToBeRead(a *servers.Abandoned, s *wire.Slot, slots map[format.PublicKey][]*wire.Slot) bool {
+	r := b.x.replica
+	if slices.Contains(slots[r.Roster().Get(a.Writer).LinkDH], s) {
+		return s.Counter > a.Known[b.path.Channel]+b.offset(a.Writer)
+	}
+	return len(s.Head) > 0 && !b.isOwn(s) && r.IsHeirsHead(a, s.Head)
 }
 
 // wantsAbandoned reports whether a slot must be shown again, since an earlier connection may not have finished with it.

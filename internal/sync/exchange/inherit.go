@@ -157,7 +157,7 @@ func (x *Exchange) takeInheritedHead(in *inheritance) *replica.Mail {
 	if in.of == nil {
 		return x.replica.TakeOwnHead(in.head)
 	}
-	m := x.replica.OpenAbandoned(in.of.Writer, in.head)
+	m := x.replica.OpenAbandoned(in.of, in.head)
 	if in.parents = nil; m != nil {
 		x.replica.TakeAbandoned(in.of, m)
 	}
@@ -218,7 +218,7 @@ func (b *Mailbox) takeInheritedItem(in *inheritance) bool {
 		return !bad
 	}
 	writer := peers.Asker(in.offer.Stated, nil)
-	writer.SetMember(x.replica.Roster().Get(in.offer.Stated.Device))
+	writer.SetMember(x.replica.WriterOf(in.of, in.offer.Stated.Device))
 	page, err := x.ReadPage(writer, in.item.ID, in.data)
 	if err != nil {
 		return false

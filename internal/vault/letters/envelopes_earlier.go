@@ -77,14 +77,22 @@ func (po *Envelopes) OpenSentBy(sender *membership.Member, envelope []byte) *mai
 			})
 		}
 	}
-	if m, err := po.Open(envelope); err == nil && m.Letter != nil && m.Key == sender.LinkDH {
-		m.Sender = sender
+	m := po.OpenUnderAnyKeys(envelope)
+	if m == nil || m.Key != sender.LinkDH {
+		return nil
+	}
+	m.Sender = sender
+	return m
+}
+
+// OpenUnderAnyKeys opens a letter to this folder's present or earlier keys, or returns nil. The caller must check its signature.
+func (po *Envelopes) OpenUnderAnyKeys(envelope []byte) *mail.Mail {
+	if m, err := po.Open(envelope); err == nil && m.Letter != nil {
 		return m
 	}
 	for _, key := range po.EarlierKeys() {
 		o, err := key.Open(po.places.HomeSecret(), envelope)
-		m := &mail.Mail{Key: o.Sender, Sender: sender}
-		if err == nil && o.Sender == sender.LinkDH && m.Parse(po.local.Vault, o.Version, o.Letter) == nil {
+		if m := (&mail.Mail{Key: o.Sender}); err == nil && m.Parse(po.local.Vault, o.Version, o.Letter) == nil {
 			return m
 		}
 	}

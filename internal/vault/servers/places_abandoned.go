@@ -40,6 +40,8 @@ type Abandoned struct {
 	Taken int  `cbor:"12,keyasint,omitempty"`
 	// Grants are the Keys revisions in a lost device's slots that the history lacks. After a restart they are read again, ahead of the edits.
 	Grants []*format.Revision `cbor:"-"`
+	// Heirs are the keys that descend from a lost device's, whose slots are read with its own. They too are read again after a restart.
+	Heirs map[format.DeviceID]*format.Identity `cbor:"-"`
 }
 
 // These bound what a thief and a mailbox can make a device take from a lost one's slots. The bytes are twice the usual quota.
@@ -120,9 +122,14 @@ func (pl *Places) NoteLostDevice() {
 }
 
 // NoteRemoved comes before this device removes others, which may have left edits that nobody has read.
+// So may those that they had removed in their turn.
 func (pl *Places) NoteRemoved(leaving ...*membership.Member) {
-	for _, m := range leaving {
-		if a := pl.ownSlots(); m.Paired() && m.ID != pl.local.ID && pl.hasSlots() {
+	leaving = slices.DeleteFunc(slices.Clone(leaving), func(m *membership.Member) bool { return !m.Paired() || m.ID == pl.local.ID })
+	if len(leaving) == 0 || !pl.hasSlots() {
+		return
+	}
+	for _, m := range slices.Concat(leaving, pl.removedBy(leaving)) {
+		if a := pl.ownSlots(); m.Paired() || !pl.isReading(m.ID) {
 			a.Writer, a.Link, a.Lost = m.ID, m.LinkDH, true
 			pl.addAbandoned(a)
 		}

@@ -33,3 +33,8 @@ func (s *Signers) Learn(rev *format.Revision) {
 		s.later[id] = rev.Op.Device
 	}
 }
+
+// SignersWith returns the keys in a roster, and some others.
+func SignersWith(roster *membership.Roster, others map[format.DeviceID]*format.Identity) Signers {
+	return Signers{Roster: roster, later: others}
+}
