@@ -12,7 +12,8 @@ import (
 )
 
 // Machines' clocks differ by more than a delivery takes, so each keeps comparing its own with machine 0's.
-// A question is the asker's run time and as much padding. The answer has machine 0's in place of the padding.
+// A question is the asker's run time and the run's start. The answer has machine 0's run time in place of the start.
+// That names the run, since machine 0 may have begun the next while others still ask.
 const (
 	timeMessageSize = 16
 	askTimeEvery    = 250 * time.Millisecond
@@ -20,21 +21,22 @@ const (
 
 // compareClocks does this machine's part until ctx ends.
 func (s *supervisor) compareClocks(ctx context.Context) error {
+	run := uint64(s.share.Start.Unix())
 	if s.share.Index == s.timekeeper.machine {
 		socket, err := net.ListenPacket("udp4", s.listenAddr(s.timekeeper))
 		if err == nil {
-			tellTime(ctx, socket, s.log.clock)
+			tellTime(ctx, socket, run, s.log.clock)
 		}
 		return err
 	}
 	socket, err := net.Dial("udp4", s.addr(s.timekeeper))
 	if err == nil {
-		askTime(ctx, socket, s.log)
+		askTime(ctx, socket, run, s.log)
 	}
 	return err
 }
 
-func tellTime(ctx context.Context, socket net.PacketConn, c clock) {
+func tellTime(ctx context.Context, socket net.PacketConn, run uint64, c clock) {
 	context.AfterFunc(ctx, func() { _ = socket.Close() }) // nothing is buffered
 	message := make([]byte, timeMessageSize)
 	for {
@@ -42,7 +44,7 @@ func tellTime(ctx context.Context, socket net.PacketConn, c clock) {
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		if n == timeMessageSize {
+		if n == timeMessageSize && binary.BigEndian.Uint64(message[8:]) == run {
 			binary.BigEndian.PutUint64(message[8:], uint64(c.now()))
 			_, _ = socket.WriteTo(message, asker) // it will ask again
 		}
@@ -50,7 +52,7 @@ func tellTime(ctx context.Context, socket net.PacketConn, c clock) {
 }
 
 // askTime records each comparison that is the best so far in its window.
-func askTime(ctx context.Context, socket net.Conn, log *recorder) {
+func askTime(ctx context.Context, socket net.Conn, run uint64, log *recorder) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	asking.Go(func() {
@@ -58,6 +60,7 @@ func askTime(ctx context.Context, socket net.Conn, log *recorder) {
 		for at := log.now(); log.wait(ctx, at); at = log.now() + askTimeEvery {
 			question := make([]byte, timeMessageSize)
 			binary.BigEndian.PutUint64(question, uint64(log.now()))
+			binary.BigEndian.PutUint64(question[8:], run)
 			_, _ = socket.Write(question) // machine 0 may not have started yet, or be cut off
 		}
 	})
