@@ -242,3 +242,14 @@ func TestAShedDialDoesNotStretchThePromise(t *testing.T) {
 		r.expect(took <= promise, "with dials shed: %v, the news was read after %v", sheds, took)
 	}
 }
+
+// A queue that never empties holds each datagram for about this long.
+func TestAMailboxThatIsBehindIsAskedOnlyOnce(t *testing.T) {
+	r, s := awake(t)
+	r.delay = func(up bool, _ []byte) time.Duration { return map[bool]time.Duration{true: 300 * time.Millisecond}[up] }
+	const beats = 10
+	before := s.Counts.Asks
+	r.pass(beats * askEvery)
+	r.expect(s.Counts.Asks-before == beats, "%d asks in %d beats", s.Counts.Asks-before, beats)
+	r.expectDials(0)
+}

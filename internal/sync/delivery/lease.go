@@ -64,6 +64,9 @@ func (c *Client) ask(l *line, token *wire.Packet) (sent bool) {
 	c.transmit(l, b)
 	c.await(l)
 	l.askAt, l.askedAt, l.askIn, l.token = 0, c.now, c.timeout(l), token
+	if l.Path.Role == wire.Mailbox && token == nil {
+		l.askIn = max(l.askIn, l.patience()+queueWait)
+	}
 	if l.indirect {
 		l.askIn += datagram.GatherFor
 	}

@@ -250,6 +250,9 @@ func (c *Client) slowestPace(l *line) (pace time.Duration) {
 	if c.now < l.shedUntil { // It lives, and a few tries must fail before a dial that it cannot turn away.
 		return shedFor / 3
 	}
+	if l.overdue && l.lease != nil && l.request == nil && l.Path.Role == wire.Mailbox { // The dial is asking too.
+		return shedFor / 3
+	}
 	for _, other := range c.lines {
 		if other.Use == Gateway {
 			continue

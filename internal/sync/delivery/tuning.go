@@ -17,6 +17,9 @@ const (
 	// pieceWait is added for a read that may draw many datagrams: the first takes that long on the slowest
 	// link, and a needless repeat would bring them all again. A path's first try has it too, since it may queue behind such a read.
 	pieceWait = 180 * time.Millisecond
+	// queueWait is allowed for in each plain ask of a mailbox. One that is behind answers 200 ms late,
+	// and would otherwise be asked everything twice. See journal/a-storm-that-ends.md.
+	queueWait = 400 * time.Millisecond
 	// longestTrip bounds what one slow answer can do to later waits.
 	longestTrip = 2 * time.Second
 	// While pieces of other answers arrive, a try may only be queued behind them. That excuses it for longestQueue.
