@@ -11,8 +11,8 @@ import (
 const (
 	// One in admitEvery of the check-ins that could be put off is served all the same, so that no flood of reads shuts them out.
 	admitEvery = 8
-	// Those that are put off come back after leastDeferral, or up to three times as long.
-	leastDeferral = time.Second
+	// Those that are put off come back after leastDeferral, and up to deferralSpread more. A device waits no longer.
+	leastDeferral, deferralSpread = 3 * time.Second, time.Second
 	// Others take the port's reader to be behind for behindFor after it last was.
 	behindFor = 50 * time.Millisecond
 )
@@ -41,7 +41,7 @@ func (t *triage) wait(request wire.Message, behind bool) time.Duration {
 	if t.deferred++; t.deferred%admitEvery == 0 {
 		return 0
 	}
-	return leastDeferral + rand.N(2*leastDeferral)
+	return leastDeferral + rand.N(deferralSpread)
 }
 
 // drops reports whether a Packet goes no further, on a mailbox that is behind. A token for all is a call: its sender repeats it, and
