@@ -62,12 +62,16 @@ func (d *device) awaitAnswer(p *path) {
 	if !d.due(p.sentAt + tuning.MailboxLate) {
 		return
 	}
-	if !p.failing && d.due(p.sentAt+tuning.MailboxLate+d.patience()) {
+	checkIn, writes := p.request.(*wire.CheckIn)
+	canWait := p.leased && p.answered && (!writes || len(checkIn.Upload) == 0)
+	if !canWait && !p.failing && d.due(p.sentAt+tuning.MailboxLate+d.patience()) {
 		p.failing, p.rtt, d.chosen = true, d.clock.Now-p.sentAt, false
 	}
 	if d.due(p.sentAt + tuning.MailboxDead + 2*d.patience()) {
 		d.crowd.count(Unanswered)
-		d.drop(p)
+		if d.drop(p); canWait {
+			d.beginQuiet()
+		}
 	}
 }
 

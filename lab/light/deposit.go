@@ -16,8 +16,8 @@ const (
 
 // depositor stands in for the scheduler's. A device writes to a mailbox only for a peer that is away: what that lacks, or word that it waits for.
 type depositor struct {
-	// Others' edits are left to their authors until depositAt. Word waits until hushUntil.
-	depositAt, hushUntil time.Duration
+	// Others' edits are left to their authors until depositAt. Word waits until hushUntil, and what wakes nobody until quietUntil.
+	depositAt, hushUntil, quietUntil time.Duration
 	// Receipts are passed on at shareAt. An edit that needs no deposit shows in one slot at traceAt.
 	shareAt, sharedAt, traceAt time.Duration
 	quietUpTo                  uint32 // the latest statement that is only word of what a muster brought
@@ -70,7 +70,20 @@ func (d *device) noteNews(edits holdings) {
 	d.reviewBoxes()
 }
 
-func (d *device) beginHush() { d.hushUntil = d.clock.Now + d.crowd.upTo(tuning.LongestHush) }
+func (d *device) beginHush() {
+	d.hushUntil = d.ownTurn(tuning.LongestHush)
+	d.beginQuiet()
+}
+
+func (d *device) beginQuiet() {
+	d.quietUntil = d.ownTurn(tuning.LongestQuiet)
+	d.due(d.quietUntil)
+}
+
+// ownTurn goes by the vault's secret, where a real device has its ID.
+func (d *device) ownTurn(within time.Duration) time.Duration {
+	return d.clock.Now + within*time.Duration(d.vault.secret[len(d.vault.secret)-1-int(d.index)])/256
+}
 
 // planWrites has the mailboxes reviewed when a wait ends.
 func (d *device) planWrites() {
@@ -90,7 +103,7 @@ func (d *device) planWrites() {
 	if speaks {
 		d.quietUpTo = d.counters[d.index] + 1
 	}
-	if d.passed(&d.depositAt) || speaks || traces || shares {
+	if stirs := d.passed(&d.quietUntil); d.passed(&d.depositAt) || stirs || speaks || traces || shares {
 		d.traces = d.traces || traces
 		d.reviewBoxes()
 	}
@@ -109,12 +122,13 @@ func (d *device) review(p *path) {
 	}
 	word := d.hushUntil == 0 && d.anyPeer(func(peer *peer) bool { return isAway(peer) && peer.waitsFor > p.wrote })
 	quiet := word && !d.anyPeer(func(peer *peer) bool { return isAway(peer) && peer.waitsFor > d.quietUpTo })
-	word = word && (!quiet || d.takesQuietWord(p))
+	hushed := d.quietUntil != 0 && d.anyPeer(isAway)
+	word = word && (!quiet || !hushed && d.takesQuietWord(p))
 	trace := d.traces && !p.spare && p.works()
 	if d.traces = d.traces && !trace; trace && !d.anyPeer(d.owes) {
 		d.unsent = 0
 	}
-	if serves || word || p.share || trace && p.shows < held {
+	if serves || word || p.share && !hushed || trace && p.shows < held {
 		d.checkIn(p, serves, word && !quiet)
 	}
 }

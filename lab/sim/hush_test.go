@@ -31,3 +31,24 @@ func TestWordForASleeperIsSpreadAfterAnOutage(t *testing.T) {
 		t.Fail()
 	}
 }
+
+// What wakes nobody waits longer still, and has all been written two minutes after the outage.
+func TestCheckInsThatWakeNobodyOutlastTheCrowd(t *testing.T) {
+	testrun.Long(t)
+	t.Parallel()
+	const outage = servers + "vault A B C D\nwait 1m\noffline A,B,C\nwait 1m\nset D bank one\nwait 1m\nstop D\nwait 2h\n"
+	var commits [4]int
+	for seed := range uint64(10) {
+		w := newWorld(t.Context(), seed+1, maxEvents, nil)
+		for part, script := range []string{outage, "online A,B,C\nwait 30s", "wait 90s", "offline A,B,C\nstart D\nwithin 5s expect D local-only 0"} {
+			before := w.env.Stats["mailbox commits"]
+			if r := w.run(script); r.Failure != nil {
+				t.Fatalf("seed %d: %v", seed+1, r.Failure)
+			}
+			commits[part] += w.env.Stats["mailbox commits"] - before
+		}
+	}
+	if t.Logf("%d check-ins in the first 30 s, and %d later", commits[1], commits[2]); 4*commits[2] < commits[1] {
+		t.Fail()
+	}
+}

@@ -46,7 +46,7 @@ func (s *Scheduler) nextWake() time.Duration {
 	add(s.dials.ramp.Deadlines(s.links.Patience())...)
 	add(s.round.roundDeadlines()...)
 	add(s.dials.pathDeadlines()...)
-	add(s.uploads.SpreadAt, s.boxes.traceAt, s.boxes.witnessAt, s.boxes.upkeepAt, s.boxes.hushUntil, s.boxes.lookAt)
+	add(s.uploads.SpreadAt, s.boxes.traceAt, s.boxes.witnessAt, s.boxes.upkeepAt, s.boxes.hushUntil, s.boxes.quietUntil, s.boxes.lookAt)
 	if s.peers.Any(func(p *peer.Peer) bool { return !peer.IsHere(p) || p.Calls.At != 0 }) {
 		add(s.boxes.depositAt) // Otherwise all are here and agree.
 	}

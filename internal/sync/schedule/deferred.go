@@ -25,6 +25,10 @@ func (dp *depositor) reviewUpkeep() {
 		dp.hushUntil, dp.quietUpTo = 0, s.replica.Rollback.Counter()+1
 		s.links.ReviewBoxes(0)
 	}
+	if s.clock.Passed(dp.quietUntil) {
+		dp.quietUntil = 0
+		s.links.ReviewBoxes(0)
+	}
 	if dp.upkeepAt == 0 {
 		return
 	}
@@ -39,13 +43,22 @@ func (dp *depositor) reviewUpkeep() {
 // Those check-ins, and the reads that they draw, would be two thirds of a mailbox's work while other vaults still wait for their edits.
 // So each device puts them off for a time of its own.
 func (dp *depositor) beginHush() {
-	dp.hushUntil = dp.s.clock.Now + tuning.LongestHush*time.Duration(dp.s.replica.ID()[0])/256
+	dp.hushUntil = dp.ownTurn(tuning.LongestHush)
+	dp.beginQuiet()
 }
 
-// hushed reports whether a check-in that brings no peer an edit, and asks for none, is to wait.
-func (dp *depositor) hushed() bool {
+// beginQuiet puts off the check-ins that wake nobody: quiet word, receipts and the renewal of old slots. See journal/a-storm-that-ends.md.
+func (dp *depositor) beginQuiet() { dp.quietUntil = dp.ownTurn(tuning.LongestQuiet) }
+
+// ownTurn spreads devices evenly over the time to come.
+func (dp *depositor) ownTurn(within time.Duration) time.Duration {
+	return dp.s.clock.Now + within*time.Duration(dp.s.replica.ID()[0])/256
+}
+
+// hushed reports whether a check-in that brings no peer an edit, and asks for none, is to wait until a time.
+func (dp *depositor) hushed(until time.Duration) bool {
 	s := dp.s
-	return dp.hushUntil > s.clock.Now && !s.round.hurry && !s.links.Leaving && s.peers.Any(s.absent) &&
+	return until > s.clock.Now && !s.round.hurry && !s.links.Leaving && s.peers.Any(s.absent) &&
 		!s.peers.Any(func(p *peer.Peer) bool { return s.absent(p) && (s.peers.MustFetchFrom(p) || p.Known.Stated.Restored) })
 }
 

@@ -67,12 +67,16 @@ func (dp *depositor) yieldsToPages(b *link.Box) bool {
 func (dp *depositor) awaitAnswer(l *link.Link) {
 	s := dp.s
 	b := l.Box
-	if s.links.TimedOut(clock.After(b.LateAt, s.links.Patience())) {
+	// A mailbox that has answered and is late with what can wait is probably crowded. Stand-ins would be too, and each costs more check-ins.
+	canWait := l.Leased && b.Answered() && !b.Heavy && !s.round.hurry
+	if !canWait && s.links.TimedOut(clock.After(b.LateAt, s.links.Patience())) {
 		l.Failing, l.RTT, b.LateAt = true, max(l.RTT, s.clock.Now-b.SentAt), 0
 	}
 	if s.links.TimedOut(clock.After(b.DeadAt, 2*s.links.Patience())) {
 		l.Patience = min(2*max(l.Patience, tuning.MailboxDead), tuning.MailboxDeadest)
-		s.drop(l)
+		if s.drop(l); canWait {
+			dp.beginQuiet()
+		}
 	}
 }
 

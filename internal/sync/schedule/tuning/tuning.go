@@ -138,7 +138,9 @@ const (
 	HedgeTrips = 5
 	// After a muster, word for the peers that have not come waits for up to LongestHush.
 	LongestHush = 20 * time.Second
-	// It then goes to QuietMailboxes. One might hide it.
+	// What wakes nobody waits for up to LongestQuiet. That ends within CallSilent, after which no old slot is renewed.
+	LongestQuiet = 100 * time.Second
+	// Such word then goes to QuietMailboxes. One might hide it.
 	QuietMailboxes = 2
 	// Within CrowdFor, each first read by datagram asks for CrowdBacklog bytes of small parts.
 	CrowdBacklog = 3 << 10
