@@ -1,6 +1,6 @@
 # A storm that ends
 
-**Decision.** Five changes were built, and are [a patch](../lab/trials/a-storm-that-ends.patch), not in the product: their checks ended too late for the release's last tests.
+**Decision.** Five changes, each with the letter that the tables use.
 
 | Letter | Change |
 |---|---|
