@@ -19,3 +19,12 @@ A caller that can meet nobody answers with a dismissal, where it was silent. Cre
 **Left out.** Asking any caller only once an hour, after 20 minutes in vain. Strangers behind a server that passed only calls would then not meet within 30 s of its mending.
 
 **Tests.** The scenarios `crossed-remover-renews-and-calls` and `calls-for-old-keys-go-unanswered`, which failed before. [Two longer scripts](untraced-chatter-on-fourteen-mailboxes.md) still fail.
+
+## A suspended asker
+
+`--datagrams` seed 770011 showed the same loop, with some 430 to 700 messages an hour, and fails on 0.7.0 too. The asker was suspended, and the caller, which did not know its keys, answered with credentials.
+A device that is out can do nothing with those, yet they did not count as a dismissal, so it asked at every call.
+
+**Fixed.** On such a device they now count. It costs the same hour as above, and a call that names the device is still always answered.
+
+**Test.** The scenario `suspended-device-overhears-a-strangers-calls` failed 14 seeds of 20, and now none.

@@ -215,10 +215,11 @@ func (dk *doorkeeper) needsChainOf(m peer.Delivery) bool {
 }
 
 // noteDismisser remembers a stranger that takes this device to be out, so that its calls for others go unanswered for a while.
-// Its name is unproved, so it may only be one with the letter's own link key. Credentials are a step towards a meeting, and do not count.
+// Its name is unproved, so it may only be one with the letter's own link key.
+// Credentials are a step towards a meeting, so they count only on a device that is out, which meets nobody.
 func (dk *doorkeeper) noteDismisser(m peer.Delivery) {
 	s := dk.s
-	if m.Sender != nil || m.Letter == nil || m.Purpose != format.Dismissal || m.Serial != 0 || m.Want != nil {
+	if m.Sender != nil || m.Letter == nil || m.Purpose != format.Dismissal || (m.Serial != 0 || m.Want != nil) && s.replica.Self().Paired() {
 		return
 	}
 	maps.DeleteFunc(s.dismissedBy, func(_ format.DeviceID, at time.Duration) bool { return !s.clock.Within(at, tuning.DismissalLife) })
