@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/testrun"
 )
 
@@ -362,4 +363,39 @@ func testAMoveWaitsForARemovedDevicesSlots(t *testing.T) {
 	if held := w.heldTexts(laptop); !slices.ContainsFunc(held, func(text string) bool { return strings.HasPrefix(text, "bank password new ") }) {
 		t.Errorf("the new vault holds %q", held)
 	}
+}
+
+func TestAFollowerReadsARemovedDevicesSlots(t *testing.T) {
+	subtest(t, "after a sync", func(t *testing.T) {
+		if err := followAfterARemoval(t, true); err != nil {
+			t.Error(err)
+		}
+	})
+	subtest(t, "at once", func(t *testing.T) {
+		knownbug.Shows(t, "a-follower-forgets-unread-slots", followAfterARemoval(t, false))
+	})
+}
+
+// followAfterARemoval returns an error if the edit that a lost phone had left does not come along with its remover.
+func followAfterARemoval(t *testing.T, syncFirst bool) error {
+	w := newWorld(t, 1, 1)
+	all := w.fleet(3)
+	laptop, phone, mover := all[0], all[1], all[2]
+	w.refuse(laptop, w.listedMailboxes()...)
+	w.refuse(mover, w.listedMailboxes()...)
+	w.leaveNews(phone)
+	w.ok(laptop.RemoveDevice("d1"))
+	w.ok(mover.ReplacePaperKeyAnyway(w.context(mover), passphrase, func(string) error { return nil }))
+
+	w.refuse(laptop)
+	w.refuse(mover)
+	if syncFirst {
+		_ = laptop.Sync(w.context(laptop)) // Its last peer has moved, so the held copy is local-only.
+	}
+	w.ok(w.tryToFollow(mover, laptop, "follower", true))
+	_ = laptop.Sync(w.context(laptop)) // Only what it holds afterwards matters.
+	if held := w.heldTexts(laptop); !slices.ContainsFunc(held, func(text string) bool { return strings.HasPrefix(text, "bank password new ") }) {
+		return fmt.Errorf("the new vault holds %q", held)
+	}
+	return nil
 }

@@ -18,6 +18,7 @@ The letter gives the kind: **L** lost data or a false "synced", **S** security, 
 - [A crowd is still late when most servers die, and collapses on a starved host](a-crowd-is-late-or-collapses.md)
 - [In a crowd, devices that meet on the third relay can still miss the 30 seconds](a-crowd-is-slow-to-use-the-third-relay.md)
 - [A notice that a mailbox drops is not made up until the next round](a-dropped-notice-waits-for-the-next-round.md)
+- [A device that follows a new paper key forgets to read a removed device's slots](a-follower-forgets-unread-slots.md)
 - [A large edit is late beside mailboxes that answer datagrams and take no connection](a-large-edit-is-late-beside-undialled-mailboxes.md)
 - [A removed device's late edit can still apply, and is then in doubt](a-late-edit-can-still-apply.md)
 - [What a lost device had left is never read once it is removed](a-lost-devices-left-edit-is-never-read.md)
