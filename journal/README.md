@@ -72,6 +72,7 @@ To understand today's design, start with these:
 | | [a-promise-has-room](a-promise-has-room.md) | why what is called left is not pushed out by the quota |
 | | [what-an-absent-device-costs](what-an-absent-device-costs.md) | the bytes that a lost device still takes |
 | | [less-for-each-return](less-for-each-return.md) | quiet word, and what a return still costs a mailbox |
+| | [a-return-cost-twice-as-much](a-return-cost-twice-as-much.md) | a slower return of a crowd, and the handshakes that began it too early |
 | | [floors](floors.md) ‡ | costs that we took for floors; **overturned** by crowd and datagrams |
 | | [jams](jams.md) ‡ | where a slow link's bytes went, and why an act now crosses it once |
 | | [envelopes](envelopes.md) | one message format with no handshake |
