@@ -1447,11 +1447,11 @@ A page sends a new name with the password that it was given, and the record has 
 ## A restored device with two next steps
 
 `settle` took one next step on each device. In default seed 7310094 a restored device needed two: to remove a peer that was gone, and to acknowledge its alarm, so that its newcomer stops waiting for a second copy. It took the first, and then blamed the product for an edit that was still local-only.
-It now removes such peers first, asks for agreement, and then takes the other steps, each once. What it demands afterwards is unchanged. The scenario `copy-pairs-its-copy-again-and-awaits-a-gone-peer` failed 3 seeds of 3 before. This has had no second reader.
+It now removes such peers first, asks for agreement, and then takes the other steps, each once. What it demands afterwards is unchanged. The scenario `copy-pairs-its-copy-again-and-awaits-a-gone-peer` failed 3 seeds of 3 before.
 
 ## Tests that could fail by chance
 
-[The journal of CI](ci.md#failures-by-chance) has how each showed. None has had a second reader.
+[The journal of CI](ci.md#failures-by-chance) has how each showed. The next section checks them.
 
 | Tests | Change | As strict? |
 |---|---|---|
@@ -1464,3 +1464,26 @@ It now removes such peers first, asks for agreement, and then takes the other st
 | `TestTheWebApp` | It clears the browser only once the laptop has been refilled from it | Stricter |
 | `TestLocalNetworkWhileEveryServerLies`, `one-edits` | Either device may expose the twin, if it had not done so before the edit | **Looser** in which device it is. The cause is by a reading of one failure's logs |
 | All users of natlab's `meter` | It leaves out "port unreachable", as the proxy's test already did | No datagram or segment of the program's is left out |
+
+## A second reading of those
+
+A second reader, a model that wrote none of them, read the changes of the last four sections. It changed no test.
+
+| Change | Verdict |
+|---|---|
+| `one-edits` | **Looser, and left so.** See below |
+| The lab's checker | Sound, and **looser** by the time from a recorded kill, wipe or restore to its end. A device that dies then cannot log its count |
+| `lab/fleet` in memory | No assertion is weaker. But where there is room, these runs no longer meet a real disk's delays |
+| The page's clicks, `host/direct`, `TestShortMemoryShedsWhoeverHoldsMost` | As strict. The last still wants exactly one connection closed for memory, so no timeout can pass for that |
+| `TestTheWebApp` | Stricter, and the old one was wrong: it destroyed the only copy of an edit |
+| natlab's `meter` | Sound. It leaves out only the kernel's ICMP, which makes the count of a change's bytes a little lower too |
+| `settle` | Sound. It demands the same at the end. A device that needs both steps gets one more period to agree |
+| The six that were made as strict again | Each is. The test of filling starts again after a stall, but an early lock still fails it |
+| The deleted wish | Rightly gone: the two tests made the same calls, and wanted opposite results |
+| `.ci/run` | Every earlier check is still there, and its two lists of packages add up to all. In a trial of `side_by_side`, a failure in a function's middle, a pipe, a loop and a program each failed the run |
+| The planted bugs' build | Sound. A bug that was not linked in would go uncaught, which fails the test, and a catch counts only if the same run passes with no bug |
+
+**`one-edits`.** By the code, a device can expose a twin only from a peer's receipt for something that its own copy lacks. The old test never made sure that `a` had deposited, and an edit that a link has delivered need not be.
+So it asked for more than it had set up. That this is what happened in the one failure is not shown: in two runs here, with an edit on either device, both exposed the twin. A rare fault that keeps word from `b` is not ruled out.
+The scenario `two-incarnations` still wants the finding on both. The test could still fail by chance, if `a` exposes the twin before the edit and `b` never does.
+A strict form would hold back UDP until `a` has deposited. That was not built, since it could not be run often enough to rule out failures by chance.

@@ -65,6 +65,16 @@ A check is one comparison, and most repeat on the same values. The longest that 
 
 An earlier draft of the harness ran out of time because two of a vault's three anchors had died. Every `sync` there exited 7 after its whole timeout, as the manual says.
 
+## Three checks that were loosened
+
+A second reader, a model that wrote none of the harness, read the three changes that followed failures. It ran none of them.
+
+| Change | Verdict |
+|---|---|
+| A `sync` is let off its waits for a processor | **Not justified.** It adds up the waits of all threads, which overlap, so it can take off more than was lost. The flushes after the deadline are the product's own. Count the 3 that passed in this way as violations too, which makes 5. It is [a known issue](bugs/small-faults-with-no-test.md) |
+| The `sync` after every server has gone gets 20 s, not 6 | **In part.** That is the page's own limit, and the manual promises no time for finding a new pool. But the 30 s begin after it, so 50 s now pass where 36 did. The cause is only inferred, and the failure stays in the table |
+| All may lack the same pieces of an attachment | **Justified, but wider than is said above.** No device can fetch from one that is not running. The code allows it in any round once the one-shot device has attached a file, and does not ask whose pieces are missing. The check at the end, of every attachment's digest on every device, is unchanged |
+
 ## The checker can fail
 
 Fourteen forgeries of a passing record were each noticed: an own save undone, a value gone back, an invented one, a false "synced", a late edit, a `sync` without a left edit, a false alarm, a hole in a history,

@@ -7,6 +7,9 @@ State: open
 | How it shows | What a test needs |
 |---|---|
 | `sync` can pass its `--timeout`: by up to 3 s beside a stopped daemon, or by a large vault's merge | A measured time |
+| In a vault where others keep saving, a one-shot `sync` makes six to eight more flushes after its deadline. With 1, 100, 300 and 600 ms for each, `--timeout 8s` took 2, 10, 12 and 16 s, in one run each. At a load of over 400 on 32 cores it ran [17 and 20 s over](../the-last-proof.md#each-violation) | A slow disk on the virtual clock |
+| After crossed uses of the paper key, the alarm advises `recover --keep NAME` "on one device". On the device that came from the older backup, that exits 6 with "device not found". It works on one that knows the others. Seen twice, on the real programs | A transcript with two backups |
+| A restored device's alarm says that it waits for a peer that has answered, and offers to remove it. Seen only [in the simulator](two-rare-ends-of-a-recovery.md#a-restored-device-waits-for-keys-that-are-gone) | A check of the names in that script's alarm |
 | A move made by 0.6.0 is known to a locked device only after its next unlock, so its backups until then do not warn | A stored folder |
 | A full disk quota, which free space does not show, ends a mailbox's start | A file system with quotas |
 
