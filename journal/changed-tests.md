@@ -1477,6 +1477,7 @@ A second reader, a model that wrote none of them, read the changes of the last f
 | The page's clicks, `host/direct`, `TestShortMemoryShedsWhoeverHoldsMost` | As strict. The last still wants exactly one connection closed for memory, so no timeout can pass for that |
 | `TestTheWebApp` | Stricter, and the old one was wrong: it destroyed the only copy of an edit |
 | natlab's `meter` | Sound. It leaves out only the kernel's ICMP, which makes the count of a change's bytes a little lower too |
+| Servers' own addresses | As strict. Two patterns take any address on loopback, and nothing else that is asserted changed |
 | `settle` | Sound. It demands the same at the end. A device that needs both steps gets one more period to agree |
 | The six that were made as strict again | Each is. The test of filling starts again after a stall, but an early lock still fails it |
 | The deleted wish | Rightly gone: the two tests made the same calls, and wanted opposite results |
