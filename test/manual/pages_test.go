@@ -80,12 +80,13 @@ var (
 
 func parse(name, text string) page {
 	var p page
-	fenced, continued := false, false
+	fenced, drawn, continued := false, false, false
 	for i, line := range strings.Split(text, "\n") {
 		at := func(text string) mention { return mention{name, i + 1, text} }
 		switch {
 		case strings.HasPrefix(strings.TrimSpace(line), "```"):
-			fenced = !fenced
+			fenced, drawn = !fenced, strings.HasSuffix(line, "```mermaid")
+		case drawn: // A diagram's arrows would read as flags.
 		case continued:
 			last := &p.code[len(p.code)-1]
 			last.text = strings.TrimSuffix(last.text, `\`) + line
