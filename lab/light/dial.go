@@ -252,7 +252,7 @@ func (d *device) inTurn(choices []routes.Choice) []routes.Choice {
 
 func (d *device) hunts(c routes.Choice) bool {
 	p := &d.paths[c.Route]
-	return d.hunt.Opens(c.Rank) && (p.open || p.leased || d.patience() <= tuning.LiveFor/4)
+	return d.hunt.Opens(c.Rank) && (p.open || p.leased || !d.crowded())
 }
 
 func (d *device) reviewHunt() {

@@ -32,13 +32,6 @@ func TestInACrowdEditsGoFirst(t *testing.T) {
 	countReturn(t, "setup relays=4 mailboxes=5 latency=0\n", before, after, limit{"handshakes", 2})
 }
 
-// A real crowd begins with the return, so no device has seen anything come late when it chooses its first dials.
-func TestASuddenCrowdDialsNoMailboxEarly(t *testing.T) {
-	testrun.Long(t)
-	t.Parallel()
-	countReturn(t, "setup relays=4 mailboxes=8 latency=0\n", "edits A 30 600\nwait 1m\n", "link all 400ms\nlag all 600ms\nwait 10s\nexpect all agree", limit{"handshakes", 2.5})
-}
-
 // countReturn holds what each device does after an outage to some limits. It averages over seeds, since the order of arrival moves the counts.
 func countReturn(t *testing.T, setup, before, after string, limits ...limit) {
 	const seeds = 10

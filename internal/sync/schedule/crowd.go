@@ -70,9 +70,8 @@ func (dl *dialler) reviewHunt() {
 }
 
 // hunts reports whether the hunt opens a mailbox. In a crowd one that would take a handshake waits for its turn, since edits wait behind handshakes.
-// The hunt begins with the first welcome, when nothing can have come late yet. So a long first handshake must do as the sign of a crowd.
 func (dl *dialler) hunts(l *link.Link, rank int) bool {
-	return dl.hunt.Opens(rank) && (l.Open || l.Leased || dl.s.links.Brisk())
+	return dl.hunt.Opens(rank) && (l.Open || l.Leased || !dl.s.links.Crowded())
 }
 
 // standsByEarly reports whether a further mailbox is on standby straight after an outage: the hunt needs it, or it is open by datagram already.

@@ -73,11 +73,8 @@ func (t *Table) LongestGap(since, usual time.Duration) time.Duration {
 	return max(usual, 2*t.Patience())
 }
 
-// Brisk reports whether answers come so soon that there can be no crowd.
-func (t *Table) Brisk() bool { return t.Patience() <= tuning.LiveFor/4 }
-
 // Crowded reports whether answers are slow because machines are busy. Answers that are slow and yet never late show only distance.
-func (t *Table) Crowded() bool { return t.Strained() && !t.Brisk() }
+func (t *Table) Crowded() bool { return t.Strained() && t.Patience() > tuning.LiveFor/4 }
 
 // TripsAreDear reports whether round trips take long although the link has room, so that it pays to send more in each.
 func (t *Table) TripsAreDear() bool { return t.Crowded() && !t.Narrow() }
