@@ -30,11 +30,16 @@ func (dl *dialler) relaysDueAt() time.Duration {
 	return dl.standbyAt() + tuning.RoundLimit
 }
 
-// needsRelay reports whether a further relay goes on standby ahead of the mailboxes, since the usual servers have not brought agreement in time.
-// They may be the cause of what looks like a crowd. One that has been opened for this stays, as a peer may still need it.
+// needsRelay reports whether a further relay goes on standby ahead of the mailboxes, since the usual ones bring no word of a peer that is needed.
+// They may be the cause of what looks like a crowd. If the peer does speak by one, the crowd is real, and more relays would only add to it.
+// One that has been opened for this stays, as a peer may still need it.
 func (dl *dialler) needsRelay(l *link.Link) bool {
 	s := dl.s
-	return l.Role == wire.Relay && s.clock.Passed(dl.relaysDueAt()) && (l.Wanted || !s.allAnswered() || s.peers.Any(s.peers.Outstanding))
+	unheard := func(p *peer.Peer) bool {
+		relayed := p.Via != nil && p.Via.Link.Role == wire.Relay && s.clock.Within(p.SpokeAt, tuning.RoundLimit)
+		return !relayed && (!s.answered(p) || s.peers.Outstanding(p))
+	}
+	return l.Role == wire.Relay && s.clock.Passed(dl.relaysDueAt()) && (l.Wanted || s.peers.Any(unheard))
 }
 
 // calmAt is when a device that has put off standby for a crowd looks again. If that timer is late too, the crowd is still there.
