@@ -10,7 +10,7 @@
 | `fs` | A mailbox's answer to a plain ask has 400 ms more, and the ask is repeated more slowly during a dial |
 | `d` | A mailbox puts a bare check-in off for 3 to 4 s, not 1 to 3 |
 
-**In a model they end the overload at load 1.6, and not at 2. No gain has been shown on a real clock.** The targets for load 4, lost tickets and a slow disk are still missed.
+**In a model they end the overload at load 1.6, and not at 2. On real machines they [gain together](the-last-runs-on-many-machines.md#the-storm-with-real-power-cuts).** The targets for load 4, lost tickets and a slow disk are still missed.
 
 **Problem.** In [the whole storm](where-the-storms-time-goes.md) each return was followed by some 50 datagrams that nobody waits for, and idle devices kept the overload going.
 

@@ -89,3 +89,7 @@ an altered attachment, a repeated serial, a sound server retired, heads that dif
 - A fork is looked for once heads agree, and not in the first exchange. A mailbox that lies and is not proved counts as no violation.
 - A `sync` that fails needlessly is only counted. Of all, 83 named a sound mailbox as unread. The two that were traced had 7 s: one had three of its relays out, and one was a browser that had just come online and had not opened its standby mailboxes.
 - No NAT, distance, proxy, restored keeper, moved or emptied server, native restore, renewal, recovery or erasing of purged bytes.
+
+## After the last fix
+
+Seeds 100 to 103 ran at `94bad39d`, with 2,814 confirmed saves, and had no violation. The checker was unchanged, with the allowance for a late `sync` that the second reader rejected.

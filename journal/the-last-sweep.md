@@ -74,3 +74,7 @@ On another it worked in the one run where that was tried, and all three then had
 **Changes of membership.** The checker rejects any doubt but a few, and met `unvouched` and `unopened`. In the second run two devices were paired while a recovery crossed them. They stayed suspended, as [the rule](the-roll.md) says, since the harness approves nobody.
 
 **A fault of the harnesses.** A daemon starts itself again, and so had lost its shifted date. Earlier runs with daemons and passing days, and the first few here, had those on the machine's clock.
+
+## After the last fix
+
+At `94bad39d`, 7300 more fresh seeds of ten kinds ran, of which 4 failed: see [the remainders](bugs/remainders-from-long-sweeps.md). Of 339 cases, 323 pass as they are and 10 with the flags of `recover`. The six others are the five known ones, and the move to a new machine, which passes by `devices retire`.

@@ -46,6 +46,7 @@ The letter gives the kind: **L** lost data or a false "synced", **S** security, 
 - [With fourteen mailboxes and faulty datagrams, a device can pass the idle budget](untraced-chatter-on-fourteen-mailboxes.md)
 - [Scripts in which devices do not settle in time](untraced-scripts-that-do-not-settle.md)
 - [Two rare ends of a recovery fail the simulator's checks](two-rare-ends-of-a-recovery.md)
+- [20,000 devices that return at once on one machine are later than with 0.7.0](a-week-offline-overloads-more-than-before.md)
 
 ## Limits
 

@@ -14,7 +14,7 @@ The traces do not record a device's reasons, so it is an inference that this is 
 
 **Fix.** 20 s after its return, a device puts the further relays on standby if a peer has not answered or differs. Without a crowd it has done so by then already. The mailboxes still wait, since they are what a storm overloads.
 
-**The price.** A device in a crowd opens three more relays at 20 s, and not when the crowd has gone. No storm has been run with that.
+**The price.** A device in a crowd opens three more relays at 20 s, and not when the crowd has gone. That fed an overload, so it is [now done only for a peer that no relay delivers](../a-return-cost-twice-as-much.md#on-an-idle-machine).
 
 **Test.** The scenario `a-crowd-does-not-hide-the-third-relay` failed 137 seeds of 200, and on TCP all 200. It now fails 1 and none. [That rest](a-crowd-is-slow-to-use-the-third-relay.md) is open.
 Devices that start in such a crowd, and do not return from an outage, passed 80 runs of 80 before the fix, and are unchanged.

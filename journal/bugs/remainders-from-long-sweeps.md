@@ -136,3 +136,5 @@ Sixty seeds of each of thirteen modes were run in turn, and 19 of about 11,400 r
 | `--turns` 91149058, 91162025 | An edit is not erased after four days | The first shrinks to 114 kB of edits at a quota of 48 kB, so it is probably [a vault of several quotas](H10-a-vault-of-many-quotas-takes-many-turns.md). 12 seeds of 40 fail, at 793cb7fb too |
 | `--aside` 91154011 | Edits stay local-only, at a quota of 48 kB | Not traced |
 | `--checkpoint 2` 91004055; `--mailboxes 14` 88000126 | 65 and 88 messages in an idle hour | Not examined. 88000017 and 88000170, which failed in that mode in an earlier study by a model, now pass; why was not traced |
+
+Four more seeds fail at `94bad39d` or just before, and are **not traced**. With `--turns`, 8118069 and 8118165 do not agree in twelve rounds, both at a quota of 48 kB, and in 881124 a device lacks part of a file. With `--datagrams`, 8108166 leaves edits local-only. All but the first also fail at `0e7401e0`.
