@@ -138,3 +138,4 @@ Sixty seeds of each of thirteen modes were run in turn, and 19 of about 11,400 r
 | `--checkpoint 2` 91004055; `--mailboxes 14` 88000126 | 65 and 88 messages in an idle hour | Not examined. 88000017 and 88000170, which failed in that mode in an earlier study by a model, now pass; why was not traced |
 
 Four more seeds fail at `94bad39d` or just before, and are **not traced**. With `--turns`, 8118069 and 8118165 do not agree in twelve rounds, both at a quota of 48 kB, and in 881124 a device lacks part of a file. With `--datagrams`, 8108166 leaves edits local-only. All but the first also fail at `0e7401e0`.
+Plain seed 8102770 raises `contested` where the simulator sees no cause, as it does at `0e7401e0`. It is not traced either.
