@@ -10,7 +10,7 @@ import (
 )
 
 // Number is the first heading of the changelog. The Makefile reads this line for the Debian package.
-const Number = "0.8.0"
+const Number = "0.9.0"
 
 // commitDigits is how much of a commit's hash is shown.
 const commitDigits = 8
