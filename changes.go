@@ -46,7 +46,7 @@ func (v *Vault) RecentChanges(since time.Time, namesOrIDs ...string) (RecentChan
 		gone = v.lostDevices()
 		ids, err := naming.FindAll(c, namesOrIDs)
 		for _, id := range ids {
-			for earlier := range c.Replica.Roster().Folder(c.Replica.Roster().Get(id)) {
+			for earlier := range c.Replica.Roster().Ancestry(c.Replica.Roster().Get(id)) {
 				out.DeviceIDs = append(out.DeviceIDs, earlier.String())
 			}
 		}
@@ -83,7 +83,7 @@ func (v *Vault) lostDevices() map[string]bool {
 	}
 	for _, m := range roster.Members {
 		if m.Paired() || v.retirementOf(m) == RetirementConfirmed {
-			for id := range roster.Folder(m) {
+			for id := range roster.Ancestry(m) {
 				delete(gone, id.String())
 			}
 		}

@@ -103,7 +103,7 @@ func (k *Keeper) Pass(ctx context.Context) error {
 
 // ownSigners leaves out an earlier identity that is still paired. That is the original of which this device began as a copy, and its files are its own.
 func ownSigners(r *replica.Replica) map[format.DeviceID]bool {
-	signers := r.Roster().Folder(r.Self())
+	signers := r.Roster().Ancestry(r.Self())
 	maps.DeleteFunc(signers, func(id format.DeviceID, _ bool) bool { return id != r.ID() && r.Roster().Get(id).Paired() })
 	return signers
 }

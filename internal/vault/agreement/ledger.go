@@ -138,7 +138,7 @@ func describe(roster *membership.Roster, a *format.Revision, out []*membership.M
 		renewed := roster.Predecessor(signer.Admission) == m && roster.Replaces(a, format.Cut{Device: m.ID})
 		return renewed || m.PairedAgain != nil
 	}
-	carriesOn := func(m *membership.Member) bool { return m.Paired() && roster.Folder(m)[signer.ID] }
+	carriesOn := func(m *membership.Member) bool { return m.Paired() && roster.Ancestry(m)[signer.ID] }
 	var retired *membership.Member
 	if request := roster.Answered(a); request != nil && roster.Retirement(roster.Get(request.Author)) != nil {
 		retired = roster.Get(request.Author)

@@ -105,7 +105,7 @@ func (lw *Meeting) isUnstoredRemoval(a *format.Revision) bool {
 // Dismissed returns the devices for which this one leaves word of their removal: those that it or the
 // paper key has lately removed, and those that may not listen to their remover, since that is out too.
 func (lw *Meeting) Dismissed() (members []*membership.Member) {
-	folder := lw.trust.Roster().Folder(lw.trust.Self())
+	folder := lw.trust.Roster().Ancestry(lw.trust.Self())
 	for _, m := range lw.trust.Roster().Members {
 		lately := func(a *format.Revision) bool {
 			ours := a.Author == lw.local.ID || a.Author == lw.trust.Roster().Paper.ID || lw.trust.Roster().Get(a.Author).RemovedBy(m.ID)

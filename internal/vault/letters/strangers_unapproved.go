@@ -128,7 +128,7 @@ func (sl *Strangers) Candidates() (waiting []Candidate) {
 // The roster may not have them.
 func (sl *Strangers) Unapproved() (members []*membership.Member) {
 	// Where the paper key was used, the owner is also asked about those that a peer has passed on.
-	if slices.ContainsFunc(sl.trust.Roster().Rolls(), func(a *format.Revision) bool { return sl.trust.Roster().Folder(sl.trust.Self())[*a.Op.Target] }) {
+	if slices.ContainsFunc(sl.trust.Roster().Rolls(), func(a *format.Revision) bool { return sl.trust.Roster().Ancestry(sl.trust.Self())[*a.Op.Target] }) {
 		members = slices.DeleteFunc(sl.trust.Roster().Missed(), func(m *membership.Member) bool { return sl.unread.WasOwnKey(m.LinkDH) })
 	}
 	for _, c := range sl.Candidates() {

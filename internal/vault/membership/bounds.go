@@ -161,7 +161,7 @@ func (r *Roster) Remover(a *format.Revision) map[format.DeviceID]bool {
 	if signer == nil || !a.Op.Exact || slices.ContainsFunc(a.Op.Cuts, func(c format.Cut) bool { return a.Kind == format.Remove && r.Replaces(a, c) }) {
 		return nil
 	}
-	if folder := r.Folder(signer); r.wasNeverOut(folder) {
+	if folder := r.Ancestry(signer); r.wasNeverOut(folder) {
 		return folder
 	}
 	return nil

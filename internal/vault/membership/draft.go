@@ -87,7 +87,7 @@ func (r *Roster) newDraft(call Call) *draft {
 	if call.Ousted == nil {
 		return d
 	}
-	cuts, folder := listings{}, r.Folder(r.byID[*call.Ousted])
+	cuts, folder := listings{}, r.Ancestry(r.byID[*call.Ousted])
 	for _, a := range r.byKind[format.Remove] {
 		for _, c := range a.Op.Cuts {
 			if d.listed[a.Author] && folder[c.Device] {

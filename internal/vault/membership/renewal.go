@@ -46,7 +46,7 @@ func (r *Roster) Reaching(m *Member) []*format.Revision {
 
 // SignedByFolderOf reports whether one of some acts was signed by a device, or by a later identity of its folder.
 func (r *Roster) SignedByFolderOf(id format.DeviceID, acts []*format.Revision) bool {
-	return slices.ContainsFunc(acts, func(a *format.Revision) bool { return r.Folder(r.byID[a.Author])[id] })
+	return slices.ContainsFunc(acts, func(a *format.Revision) bool { return r.Ancestry(r.byID[a.Author])[id] })
 }
 
 // removalsOfLineage returns the removals by other devices of m, and of those that it was

@@ -315,7 +315,7 @@ func (r *Roster) below(removal *format.Revision, c format.Cut) []format.Ref {
 // The owner took that folder for his own, whoever had paired it.
 func (r *Roster) RecoveredTips(earlier *Member) (tips []format.Ref) {
 	for _, h := range earlier.leftOutBy {
-		if slices.Contains(h.Op.Roll.Was, earlier.ID) && slices.ContainsFunc(r.Members, func(m *Member) bool { return m.Paired() && r.Folder(m)[*h.Op.Target] }) {
+		if slices.Contains(h.Op.Roll.Was, earlier.ID) && slices.ContainsFunc(r.Members, func(m *Member) bool { return m.Paired() && r.Ancestry(m)[*h.Op.Target] }) {
 			tips = append(tips, h.cuts[earlier.ID].Tips...)
 		}
 	}

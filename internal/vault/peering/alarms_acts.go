@@ -15,7 +15,7 @@ func (al *Alarms) Contest(m *mail.Mail, roster *membership.Roster, sender *membe
 	if sender == nil {
 		return
 	}
-	against, folder := roster.Reaching(sender), roster.Folder(sender)
+	against, folder := roster.Reaching(sender), roster.Ancestry(sender)
 	known := roster.Latest(sender, func(o *membership.Member) bool { return al.trust.Roster().Get(o.ID) != nil })
 	if len(against) == 0 || known == nil || known.LeftOut() {
 		return

@@ -43,7 +43,7 @@ func (al *Alarms) CheckKeep(sender format.DeviceID, keep *format.Revision) error
 	f := findings.Finding{Kind: findings.Contested, Devices: []format.DeviceID{sender}, Detail: findings.FalseKeep}
 	told := al.findings.Get(f.Name())
 	self := al.trust.Self()
-	lacksOwn := p.Asks && self.Paired() && slices.ContainsFunc(keep.Op.Cuts, al.notAgreedBy(al.trust.Roster().Folder(self), keep))
+	lacksOwn := p.Asks && self.Paired() && slices.ContainsFunc(keep.Op.Cuts, al.notAgreedBy(al.trust.Roster().Ancestry(self), keep))
 	if told != nil && told.Acknowledged || !lacksOwn && !al.lacksRemovers(keep) {
 		return nil
 	}

@@ -12,10 +12,10 @@ import (
 // IsByOutsider reports whether a device was removed by another folder, which is paired under none of its keys.
 func (pl *List) IsByOutsider(removal *format.Revision, m *membership.Member) bool {
 	remover := pl.trust.Roster().Get(removal.Author)
-	if remover.Paired() || pl.trust.Roster().Folder(remover)[m.ID] {
+	if remover.Paired() || pl.trust.Roster().Ancestry(remover)[m.ID] {
 		return false
 	}
-	return !slices.ContainsFunc(pl.all, func(p *Peer) bool { return pl.trust.Roster().Folder(p.Member)[remover.ID] })
+	return !slices.ContainsFunc(pl.all, func(p *Peer) bool { return pl.trust.Roster().Ancestry(p.Member)[remover.ID] })
 }
 
 // IsSpent reports whether an earlier key is not to be kept. A peer that has more acts may have

@@ -34,7 +34,7 @@ var rotationKey = []byte("backup rotation")
 // Rotation is empty in a store that was recovered from the backup of another folder, whose entry that carried.
 func (au *Auditor) Rotation() (r Rotation) {
 	data := au.tx.Optional(rotationKey)
-	if data == nil || format.DecodeStored(data, &r) != nil || !au.trust.Roster().Folder(au.trust.Self())[r.Signer] {
+	if data == nil || format.DecodeStored(data, &r) != nil || !au.trust.Roster().Ancestry(au.trust.Self())[r.Signer] {
 		return Rotation{}
 	}
 	return r

@@ -12,9 +12,9 @@ import (
 // Only the remover reads those, and nothing says whether it has. Any device may have been the one that used the paper key.
 func (pl *Places) removedBy(removers []*membership.Member) (removed []*membership.Member) {
 	roster := pl.trust.Roster()
-	own := roster.Folder(pl.trust.Self())
+	own := roster.Ancestry(pl.trust.Self())
 	for _, r := range pl.trust.LatestFirst(roster.Of(format.Remove)) {
-		signed := func(m *membership.Member) bool { return roster.Folder(m)[r.Author] }
+		signed := func(m *membership.Member) bool { return roster.Ancestry(m)[r.Author] }
 		if pl.local.Since(r.Time) > wire.Retention || r.Author != roster.Paper.ID && !slices.ContainsFunc(slices.Concat(removers, removed), signed) {
 			continue
 		}

@@ -46,7 +46,7 @@ func (dp *Unread) NoteHead(box *Box, place crypt.Secret, slot *wire.Slot, m *mai
 
 // OwnLinkKeys returns the latest link keys under which this folder may have written a slot.
 func (dp *Unread) OwnLinkKeys() []format.PublicKey {
-	keys, folder := slices.Clone(dp.state.FormerKeys), dp.trust.Roster().Folder(dp.trust.Self())
+	keys, folder := slices.Clone(dp.state.FormerKeys), dp.trust.Roster().Ancestry(dp.trust.Self())
 	for _, m := range dp.trust.Roster().Members {
 		if folder[m.ID] && m.ID != dp.local.ID {
 			keys = append(keys, m.LinkDH)
