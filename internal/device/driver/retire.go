@@ -25,20 +25,11 @@ func (d *Driver) AskToRetire() error {
 		if err := d.checkNothingAside(); err != nil {
 			return err
 		}
-		if !c.Replica.Retiring() && !d.hasReadSlots(c) {
+		if !c.Replica.Retiring() && !c.HasReadSlots() {
 			return cmp.Or(c.Replica.CannotRetire(), ErrSlotsUnread)
 		}
 		return c.Replica.AskToRetire()
 	})
-}
-
-// hasReadSlots counts those of earlier keys too. A peer's answer does not stand in for a mailbox here, as it does for a sync.
-func (d *Driver) hasReadSlots(c *core.Core) bool {
-	read := c.Scheduler.LastVerdict().Read
-	if c.Scheduler.LeavesInMailboxes() && read.Got == 0 { // A round that is set to use no servers needs none.
-		return false
-	}
-	return read.Enough() && !c.Replica.Places.HasUnreadAbandoned()
 }
 
 // checkNothingAside needs the lock.

@@ -16,7 +16,6 @@ import (
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/sync/schedule"
 	"keystead.example/keystead/internal/sync/tally"
-	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
@@ -69,15 +68,10 @@ func Sync(ctx context.Context, d *driver.Driver, stay bool) error {
 	}
 	merged := d.AwaitRecordsUntil(ctx)
 	err = d.View(func(c *core.Core) error {
-		switch {
-		case c != r.core:
+		if c != r.core {
 			return fmt.Errorf("the round was cut short: %w", d.LastFault())
-		case c.Replica.Joining():
-			return replica.ErrJoining
-		case c.Replica.Roster().Get(c.Replica.ID()).Standing() != membership.Paired:
-			return replica.ErrNotPaired
 		}
-		return r.verdict(merged)
+		return Judge(c, r.Inquiry, merged)
 	})
 	if err == nil {
 		d.NoteOwnPastSought()

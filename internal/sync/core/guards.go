@@ -1,0 +1,16 @@
+package core
+
+// These guard the steps after which nobody reads a device's mailbox slots. They are here so that the simulator runs them.
+
+// HasReadSlots reports whether the latest round has read enough for the device to retire. It counts the slots of earlier
+// keys too. A peer's answer does not stand in for a mailbox here, as it does for a sync.
+func (c *Core) HasReadSlots() bool {
+	read := c.Scheduler.LastVerdict().Read
+	if c.Scheduler.LeavesInMailboxes() && read.Got == 0 { // A round that is set to use no servers needs none.
+		return false
+	}
+	return read.Enough() && !c.Replica.Places.HasUnreadAbandoned()
+}
+
+// MayLeaveSlots reports whether a move to a new vault would leave behind no edit that only the mailboxes have.
+func (c *Core) MayLeaveSlots() bool { return !c.Replica.Places.HasUnreadAbandoned() }
