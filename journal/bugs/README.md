@@ -696,6 +696,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [An old peer's checkpoint kept a purged history on every disk](an-old-peers-checkpoint-keeps-a-purged-history.md)
 - [Word of an old renewal gave a silent device three fresh days](an-old-renewal-ends-stale.md)
 - [An old slot in an outer mailbox let `sync` exit 0 with an old password](an-old-slot-in-an-outer-mailbox-speaks-for-a-peer.md)
+- [After a week of lies, `sync` gave no warning](an-old-slot-speaks-for-a-stale-peer.md)
 - [`both` overwrote an operator's list, and `list` commands replaced a link](an-operators-list-is-replaced.md)
 - [Without UDP, the end of an outage went unnoticed for seconds](an-outage-ends-unnoticed-on-tcp.md)
 - [An unreadable block refused the vault](an-unreadable-block-refused-the-vault.md)

@@ -50,11 +50,11 @@ func (a *app) statusCmd() *cobra.Command {
 			if missing && status.LocalOnly == status.Unchecked {
 				return describe.Unshown(status)
 			}
-			return cmp.Or(localOnly(status), describe.UnsentRemovals(status), describe.Unshown(status), failingBackups(status))
+			return cmp.Or(localOnly(status), describe.UnsentRemovals(status), describe.Unshown(status), failingBackups(status), describe.Silence(status))
 		}
 		return nil
 	})
-	cmd.Flags().BoolVar(&check, "check", false, "also read the whole store; exit 1 if it is damaged or backups are failing, 4 if an edit or a removal is local-only, or 7 if this device knows that it may be out of date")
+	cmd.Flags().BoolVar(&check, "check", false, "also read the whole store; exit 1 if it is damaged or backups are failing, 4 if an edit or a removal is local-only, or 7 if this device knows that it may be out of date, or another has long been silent")
 	return cmd
 }
 

@@ -1,6 +1,7 @@
 package page_test
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"strings"
@@ -13,8 +14,16 @@ import (
 func TestWhatThePageSaysOfOtherDevices(t *testing.T) {
 	inHousehold(t, func(s *story) {
 		s.openLaptop()
-		s.each(syncWithLocalOnlyEdits, findNewKeysWithNoAlarm, joinByATakenNameAndCancel, exportWithoutAFile, removeWhileAnotherIsAway, syncAlone)
+		s.each(showNoAllClearBesideASilentDevice, syncWithLocalOnlyEdits, findNewKeysWithNoAlarm, joinByATakenNameAndCancel, exportWithoutAFile, removeWhileAnotherIsAway, syncAlone)
 	})
+}
+
+// No story can wait three days, so this one gives the page's own script the overview of a device that has.
+func showNoAllClearBesideASilentDevice(s *story) {
+	s.holds(`(import(new URL("standing.js", document.querySelector("script[type=module]").src)).then((m) => (window.standing = m)), true)`)
+	const overview = `{standing: "paired", devices: [{state: "paired"}], warnings: [%s]}`
+	s.holds(fmt.Sprintf(`window.standing?.summary(`+overview+`).tone === "good"`, ""))
+	s.holds(fmt.Sprintf(`window.standing.summary(`+overview+`).tone === "warning"`, `{kind: "stale"}`))
 }
 
 func syncWithLocalOnlyEdits(s *story) {

@@ -77,6 +77,8 @@ func TestJudge(t *testing.T) {
 		{name: "another's answer excuses no mailbox", places: "???", beside: true, waits: true},
 		{name: "a stale peer beside another", places: "???", peer: Peer{Stale: true}, beside: true, reached: true, excused: true},
 		{name: "a stale peer on a dead list", places: "rr x", peer: Peer{Stale: true}, reached: true, excused: true},
+		{name: "a stale peer's old slot", places: "rrr", peer: Peer{Stale: true, OldWord: true, HasSlot: true}, reached: true, excused: true},
+		{name: "a stale peer's fresh slot", places: "rrr", peer: Peer{Stale: true, HasSlot: true}, reached: true},
 		{name: "a stale peer, and too little read", places: "rxx", peer: Peer{Stale: true, HasSlot: true}},
 		{name: "no mailboxes, and another peer", beside: true, reached: true, excused: true},
 		{name: "no mailboxes, and nobody", silent: true},

@@ -13,11 +13,26 @@ func (ct *Contact) Silence(p *peers.Peer) time.Duration { return ct.peers.Silenc
 // Overdue reports whether a peer has been silent for longer than is ordinary, or
 // than it promised.
 func (ct *Contact) Overdue(p *peers.Peer) bool {
-	promised := time.Duration(min(p.Stated.Beacon, 1<<20)) * time.Minute
 	// A statement that has only now arrived may have lain in a mailbox for days.
 	silence := ct.peers.Silence(p)
-	age := max(ct.local.Since(p.Arrived), min(silence, ct.local.Since(p.Stated.Time-p.KnownSkew().Milliseconds())))
-	return silence > peers.StaleAfter || promised > 0 && age > promised*5/2
+	return silence > peers.StaleAfter || breaksPromise(p, max(ct.local.Since(p.Arrived), min(silence, ct.sinceStated(p))))
+}
+
+// HasOnlyOldWord reports whether a peer's latest statement is itself older than its silence may be. An overdue peer
+// can have a fresh one, since devices that take turns answer only what the other said a turn ago.
+func (ct *Contact) HasOnlyOldWord(p *peers.Peer) bool {
+	age := max(ct.local.Since(p.Arrived).Abs(), ct.sinceStated(p).Abs())
+	return age > peers.StaleAfter || breaksPromise(p, age)
+}
+
+func (ct *Contact) sinceStated(p *peers.Peer) time.Duration {
+	return ct.local.Since(p.Stated.Time - p.KnownSkew().Milliseconds())
+}
+
+// breaksPromise reports whether an always-on peer should have spoken again after so long.
+func breaksPromise(p *peers.Peer, age time.Duration) bool {
+	promised := time.Duration(min(p.Stated.Beacon, 1<<20)) * time.Minute
+	return promised > 0 && age > promised*5/2
 }
 
 // NeverSpoke reports whether a peer's pairing was cut short before it said anything, by its sponsor's account and all

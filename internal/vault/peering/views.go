@@ -17,6 +17,7 @@ type ContactView interface {
 	LacksOnlyLostAttachments() bool
 	Silence(p *peers.Peer) time.Duration
 	Overdue(p *peers.Peer) bool
+	HasOnlyOldWord(p *peers.Peer) bool
 	NeverSpoke(p *peers.Peer) bool
 }
 

@@ -33,6 +33,7 @@ export function summary(o) {
   const untold = o.devices.filter((d) => d.state === "removed" && d.pending?.length);
   if (untold.length) return { tone: "warning", text: untold.every((d) => d.renewed) ? "New keys are pending" : "A removal is pending" };
   if (o.doubts?.length) return { tone: "warning", text: o.doubts[0]?.reason === "held" ? "An edit is held" : "Two records share a path" };
+  if (o.warnings?.some((f) => f.kind === "stale")) return { tone: "warning", text: "A device has been silent" };
   return { tone: "good", text: "Your edits are synced" };
 }
 
