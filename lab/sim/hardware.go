@@ -20,6 +20,7 @@ type hardware struct {
 	up, down links.Pipe
 	budget   paths.Budget
 	udp      udpNetwork
+	room     *int64 // for more attachments; nil for a disk that is never full
 
 	cost time.Duration // of handling one message; zero for an infinitely fast processor
 	jobs []job         // that wait for the processor; it is working on the first
@@ -58,6 +59,21 @@ func (d *device) shape(l *line) {
 	if valid := delay >= 0 && h.up.Rate >= 0 && h.down.Rate >= 0 && loss >= 0 && loss <= 0.05; !valid {
 		env.Fail("script", "a link has no negative delay or rate, and loses at most 5%% of its packets")
 	}
+}
+
+// limitRoom reads a size, or "ample".
+func (d *device) limitRoom(l *line) {
+	d.hardware().room = nil
+	if size := l.word(); size != "ample" {
+		d.hardware().room = new(int64(parseSize(size)))
+	}
+}
+
+func (d *device) room() int64 {
+	if room := d.hardware().room; room != nil {
+		return *room
+	}
+	return 1 << 50
 }
 
 // spend keeps the processor busy for some messages' worth.

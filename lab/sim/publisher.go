@@ -71,6 +71,43 @@ func (l *line) churn() error {
 	return nil
 }
 
+// edition signs the next one, with the relays, the mailboxes named and the anchors. A second list of servers names new anchors.
+// No server goes down.
+func (l *line) edition() error {
+	p := &l.publisher
+	if p.edition == nil {
+		return errors.New("nothing has been published")
+	}
+	next, named := p.edition.Clone(), l.someServers()
+	isAnchor := func(s wire.Server) bool { return next.Traits(wire.Mailbox, s.Key).Anchor.Group != 0 }
+	var anchors []*server
+	if len(l.words) > 0 {
+		anchors = l.someServers()
+		for _, s := range l.servers {
+			if isAnchor(s.entry) && !slices.Contains(anchors, s) {
+				next.EndAnchor(s.entry.Key)
+			}
+		}
+	}
+	next.Mailboxes = slices.DeleteFunc(next.Mailboxes, func(s wire.Server) bool { return !isAnchor(s) })
+	for _, s := range slices.Concat(named, anchors) {
+		if !slices.Contains(next.Mailboxes, s.entry) {
+			next.Mailboxes = append(next.Mailboxes, s.entry)
+		}
+	}
+	for i, s := range anchors {
+		if isAnchor(s.entry) {
+			continue
+		}
+		if err := next.StartAnchor(s.entry.Key, uint8(1+i%serverlist.AnchorGroups)); err != nil {
+			return err
+		}
+	}
+	next.Sign(p.key, l.env.Time())
+	p.edition = next
+	return nil
+}
+
 // follow gives a device the latest edition. If its vault follows no publisher yet, it sets that.
 func (d *device) follow(*line) error {
 	edition := d.w.publisher.edition
@@ -85,8 +122,11 @@ func (d *device) follow(*line) error {
 	})
 }
 
-// offer has a device offer the servers named as the owner's own.
+// offer has a device offer the servers named as the owner's own, or "none".
 func (d *device) offer(l *line) error {
-	list := listOf(l.someServers())
-	return d.command(func(c *core.Core) error { return c.Replica.SetOwnServers(list.Marshal()) })
+	var list []byte
+	if !slices.Contains(l.words, "none") {
+		list = listOf(l.someServers()).Marshal()
+	}
+	return d.command(func(c *core.Core) error { return c.Replica.SetOwnServers(list) })
 }

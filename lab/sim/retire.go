@@ -9,8 +9,18 @@ import (
 	"keystead.example/keystead/lab/sim/env"
 )
 
-func (d *device) retire(*line) error {
-	err := d.command(func(c *core.Core) error { return c.Replica.AskToRetire() })
+// retire asks to be removed. With "guarded" it first syncs, and must have read its slots, as the command does.
+func (d *device) retire(l *line) (err error) {
+	if l.optional("") == "guarded" {
+		err = d.syncThen(syncTimeout, func(c *core.Core) error {
+			if !c.Replica.Retiring() && !c.HasReadSlots() {
+				return errSlotsUnread
+			}
+			return c.Replica.AskToRetire()
+		})
+	} else {
+		err = d.command(func(c *core.Core) error { return c.Replica.AskToRetire() })
+	}
 	d.askedToRetire = d.askedToRetire || err == nil || errors.Is(err, errCrashed)
 	return err
 }

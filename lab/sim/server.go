@@ -45,6 +45,7 @@ type server struct {
 	faultAt      time.Duration
 	// What the mailbox has done, and may be blamed for.
 	lied, forgot bool
+	wipes        int // how often it has been rolled back
 }
 
 func (w *world) newServer(role wire.Role, host string) *server {

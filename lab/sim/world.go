@@ -27,10 +27,11 @@ type world struct {
 	model    *model.Model
 
 	publisher publisher
+	ledger
 }
 
 // settings are those of the setup command.
-type settings struct{ relays, mailboxes, quota, checkpoint, span, latency int }
+type settings struct{ relays, mailboxes, spares, quota, checkpoint, span, latency int }
 
 func newWorld(ctx context.Context, seed, budget uint64, trace io.Writer) *world {
 	e := env.New(ctx, seed, budget, trace)

@@ -1,0 +1,406 @@
+package scripts
+
+import (
+	"maps"
+	"slices"
+	"strings"
+)
+
+// event is something ordinary that happens in a household.
+type event struct {
+	write  func(*household)
+	weight int
+	// lasts says that it is a state of things, so that the next event always comes during it.
+	lasts bool
+}
+
+var events = map[string]event{
+	"lose":         {write: (*household).loses, weight: 6},
+	"lose-remover": {write: (*household).losesRemover, weight: 1},
+	"lose-two":     {write: (*household).losesTwo, weight: 1},
+	"rescue":       {write: (*household).rescues, weight: 4},
+	"restore":      {write: func(h *household) { h.restores("folder") }, weight: 2},
+	"restore-disk": {write: func(h *household) { h.restores("disk") }, weight: 2},
+	"renew":        {write: (*household).renews, weight: 2},
+	"pair":         {write: (*household).addsDevice, weight: 2},
+	"new-machine":  {write: (*household).changesMachine, weight: 2},
+	"rejoin":       {write: (*household).rejoins, weight: 1},
+	"remove":       {write: (*household).removesSpare, weight: 1},
+	"retire":       {write: (*household).retires, weight: 2},
+	"theft":        {write: (*household).isRobbed, weight: 1},
+	"paper-key":    {write: (*household).replacesPaperKey, weight: 1},
+	"relist":       {write: (*household).relists, weight: 2},
+	"edition":      {write: (*household).takesEdition, weight: 2},
+	"offer":        {write: (*household).offers, weight: 2},
+	"backlog":      {write: (*household).buildsBacklog, weight: 2},
+	"days":         {write: (*household).idles, weight: 1},
+	"outage":       {write: (*household).losesServers, weight: 2, lasts: true},
+	"dark":         {write: (*household).losesMailboxes, weight: 2, lasts: true},
+	"emptied":      {write: (*household).losesMailboxData, weight: 1, lasts: true},
+	"lock":         {write: (*household).staysLocked, weight: 1, lasts: true},
+	"tight-disk":   {write: (*household).lacksRoom, weight: 1, lasts: true},
+	"slow-link":    {write: (*household).hasSlowLink, weight: 1, lasts: true},
+}
+
+// Events returns the names that Left takes.
+func Events() []string { return slices.Sorted(maps.Keys(events)) }
+
+// loses has a device leave an edit, and be lost.
+func (h *household) loses() {
+	d := h.one()
+	h.other(d)
+	h.meanwhile()
+	h.leaves(d)
+	h.lose(d)
+	if h.meanwhile(); h.IntN(4) > 0 {
+		h.removes(h.one())
+	}
+}
+
+// losesRemover loses the remover too, once it has told another device.
+func (h *household) losesRemover() {
+	d := h.one()
+	remover := h.other(d)
+	h.leaves(d)
+	h.lose(d)
+	h.apart(remover, "remove", remover, d)
+	h.gone = without(h.gone, d)
+	h.meets(remover, h.other(remover))
+	h.meanwhile()
+	h.lose(remover)
+}
+
+// losesTwo loses a device, and another that has passed on its edit.
+func (h *household) losesTwo() {
+	if len(h.here) < 3 {
+		h.pairs(h.one())
+	}
+	d := h.one()
+	o := h.other(d)
+	h.leaves(d)
+	h.meets(d, o)
+	h.try("visit", d)
+	h.meanwhile()
+	h.leaves(o)
+	h.lose(d)
+	h.lose(o)
+	h.removes(h.one())
+}
+
+// rescues recovers from a backup file, after losing its writer or all devices.
+func (h *household) rescues() {
+	writer := pick(h.author, h.saved...)
+	h.meanwhile()
+	h.leaves(h.one())
+	others, n := "alone", h.newDevice()
+	lost := h.here
+	if h.IntN(3) == 0 {
+		others, lost = "keep", []string{writer}
+	} else {
+		h.gone = nil
+	}
+	h.try("destroy", strings.Join(lost, ","))
+	h.here = append(slices.DeleteFunc(slices.Clone(h.here), func(d string) bool { return slices.Contains(lost, d) }), n)
+	h.try("rescue", writer, n, others, "file")
+	if h.try("stop", n); h.IntN(3) > 0 {
+		h.try("visit", n)
+	}
+}
+
+// restores puts back a device's folder, or its whole disk, from before it left an edit.
+func (h *household) restores(what string) {
+	d := h.one()
+	if !slices.Contains(h.saved, d) {
+		h.backs(d)
+	}
+	h.leaves(d)
+	if h.meanwhile(); h.IntN(6) == 0 {
+		h.try("visit", h.one())
+		h.try("visit", d)
+	}
+	h.apart(d, "restore", d, what)
+	if h.meanwhile(); h.IntN(2) == 0 {
+		h.try("visit", d)
+	}
+}
+
+func (h *household) renews() {
+	d := h.one()
+	if h.IntN(2) == 0 {
+		h.leaves(d)
+	}
+	if h.meanwhile(); h.IntN(3) == 0 {
+		h.runs(d, "recover", d, "keep")
+	} else {
+		h.runs(d, "renew", d)
+	}
+}
+
+// addsDevice pairs a new device, which leaves an edit or outlasts its sponsor.
+func (h *household) addsDevice() {
+	if h.full() {
+		return
+	}
+	sponsor := h.one()
+	if n := h.pairs(sponsor); h.IntN(2) == 0 {
+		h.leaves(n)
+	}
+	if h.meanwhile(); h.IntN(3) == 0 {
+		h.lose(sponsor)
+	}
+}
+
+// changesMachine follows the guide to a new computer: the folder is copied and renewed. The old one may die meanwhile.
+func (h *household) changesMachine() {
+	if h.full() {
+		return
+	}
+	old, n := h.one(), h.newDevice()
+	h.try("offline", old)
+	h.try("clone", old, n)
+	h.try("stop", n)
+	h.try("online", old+","+n)
+	h.leaves(old)
+	h.meanwhile()
+	h.runs(n, "renew", n, "keep")
+	if h.here = append(h.here, n); h.IntN(2) == 0 {
+		h.lose(old)
+		h.removes(n)
+	}
+}
+
+func (h *household) rejoins() {
+	d := h.one()
+	sponsor := h.other(d)
+	h.apart(sponsor, "remove", sponsor, d)
+	h.apart(sponsor, "rejoin", sponsor, d)
+	h.saved = without(h.saved, d)
+	h.backs(sponsor)
+	h.try("stop", d)
+	h.try("online", d)
+	h.meets(sponsor, d)
+}
+
+// removesSpare removes a device that has nothing unread, which changes the keys and the vault's place.
+func (h *household) removesSpare() {
+	if h.full() {
+		return
+	}
+	by := h.one()
+	n := h.pairs(by)
+	h.try("destroy", n)
+	h.here = without(h.here, n)
+	h.runs(by, "remove", by, n)
+}
+
+// retires takes a device through retiring, with its heir nearby or by turns. If that is refused, it stays in a drawer.
+func (h *household) retires() {
+	d := h.one()
+	heir := h.other(d)
+	if h.IntN(2) == 0 {
+		h.leaves(d)
+	}
+	if h.meanwhile(); !h.has(d) || !h.has(heir) {
+		return
+	}
+	if both := d + "," + heir; h.IntN(2) == 0 {
+		for _, line := range []string{"lan " + both + " 1", "start " + both, "unlock " + both, "wait 10s", "retire " + d + " guarded", "wait 20s", "wipe " + d, "stop " + both, "lan " + both + " 0"} {
+			h.try(line)
+		}
+	} else {
+		for _, line := range []string{"visit " + d, "visit " + heir, "retire " + d + " guarded", "visit " + d, "visit " + heir, "visit " + d} {
+			h.try(line)
+		}
+		h.apart(d, "wipe", d)
+	}
+	h.apart(d, "stay", d)
+	h.here = without(h.here, d)
+}
+
+// isRobbed has a thief write and sync before and after his removal, beside an honest device's left edit.
+func (h *household) isRobbed() {
+	owner := h.one()
+	thief := h.other(owner)
+	h.here = without(h.here, thief)
+	h.leaves(owner)
+	h.try("steal", thief)
+	scribble := func() {
+		h.apart(thief, "edits", thief, pick(h.author, 1, 1, 12))
+		h.try("visit", thief)
+	}
+	scribble()
+	h.meanwhile()
+	by := h.one()
+	h.runs(by, "banish", by)
+	scribble()
+	h.try("destroy", thief)
+	h.saved = without(h.saved, thief)
+	h.backs(by)
+}
+
+// replacesPaperKey moves every device that may to a new vault.
+func (h *household) replacesPaperKey() {
+	h.during()
+	for len(h.gone) > 0 && h.IntN(4) > 0 {
+		h.removes(h.one())
+	}
+	for _, i := range h.Perm(len(h.here)) {
+		h.try("move", h.here[i])
+	}
+	h.moved = true
+}
+
+func (h *household) someMailboxes() string {
+	kept := pick(h.author, h.boxes...)
+	return pick(h.author, "x1,x2,x3", "x3", "x2,x3,"+kept, kept)
+}
+
+// changesServers has one device make a change of servers, of which the others may not hear before an edit is left.
+func (h *household) changesServers(d string, words ...any) {
+	h.runs(d, words...)
+	if h.meanwhile(); h.IntN(2) == 0 {
+		h.leaves(d)
+	}
+}
+
+func (h *household) relists() {
+	d, list := h.one(), h.someMailboxes()
+	if h.relays > 0 {
+		list += ",r1"
+	}
+	h.changesServers(d, "relist", d, list, "anyway")
+}
+
+func (h *household) takesEdition() {
+	for range pick(h.author, 1, 1, 2) {
+		if h.IntN(4) == 0 {
+			h.try("edition", h.someMailboxes(), pick(h.author, "x4,x5,x6", "x1,x2,x5"))
+		} else {
+			h.try("edition", h.someMailboxes())
+		}
+		d := h.one()
+		h.changesServers(d, "follow", d)
+	}
+}
+
+// offers has a device offer other servers of its own, or end its offer for a list.
+func (h *household) offers() {
+	d := h.one()
+	if h.IntN(3) > 0 {
+		h.changesServers(d, "offer", d, pick(h.author, "x2", "x3", "x1,x3"))
+		return
+	}
+	h.apart(d, "relist", d, "x3,x4,x5", "anyway")
+	h.changesServers(d, "offer", d, "none")
+}
+
+// buildsBacklog has two devices share so much, while the rest are off, that one leaves it to the other to supply.
+func (h *household) buildsBacklog() {
+	if len(h.here) < 3 {
+		h.pairs(h.one())
+	}
+	d := h.one()
+	o := h.other(d)
+	h.apart(d, "edits", d, 8, "6k")
+	if h.IntN(2) == 0 {
+		h.apart(d, "renew", d)
+	}
+	for _, visitor := range []string{d, o, d} {
+		h.try("visit", visitor)
+	}
+	h.leaves(o)
+	if h.meanwhile(); h.IntN(2) == 0 {
+		h.lose(o)
+	}
+}
+
+func (h *household) idles() {
+	h.leaves(h.one())
+	h.meanwhile()
+	h.try("wait", pick(h.author, "2d", "4d", "4d", "8d"))
+}
+
+// losesServers has some mailboxes be down, for a while or to the end.
+func (h *household) losesServers() {
+	h.try("down", pick(h.author, h.boxes[0], pick(h.author, h.boxes...), strings.Join(h.boxes[:(len(h.boxes)+1)/2], ","), strings.Join(h.boxes, ",")))
+	h.leaves(h.one())
+	if h.IntN(3) == 0 {
+		h.try("up servers")
+	}
+	if h.during(); h.IntN(4) > 0 {
+		h.try("up servers")
+	}
+}
+
+// losesMailboxes has all mailboxes be out of reach after an edit is left, while the devices can still meet.
+func (h *household) losesMailboxes() {
+	h.failsAfterLeaving(func() { h.try("down mailboxes") })
+}
+
+// failsAfterLeaving has servers fail as soon as the next edit is left, until the pending event is over.
+func (h *household) failsAfterLeaving(fail func()) {
+	h.afterLeaving = fail
+	if h.during(); h.afterLeaving != nil {
+		h.leaves(h.one())
+	}
+	h.try("lan all 1")
+	h.visitBesidePeer()
+	h.try("lan all 0")
+	h.try("up servers")
+}
+
+// visitBesidePeer has a device sync while another is running nearby.
+func (h *household) visitBesidePeer() {
+	for _, d := range h.here {
+		if others := without(h.here, d); len(others) > 0 && h.IntN(3) > 0 {
+			peer := pick(h.author, others...)
+			h.try("start", peer)
+			h.try("visit", d)
+			h.try("stop", peer)
+		}
+	}
+}
+
+// losesMailboxData empties all mailboxes but one after an edit is left. That one may be away for a while.
+func (h *household) losesMailboxData() {
+	h.failsAfterLeaving(func() {
+		kept := pick(h.author, h.boxes[:min(len(h.boxes), 3)]...)
+		if wiped := without(h.boxes, kept); len(wiped) > 0 {
+			h.try("rollback", strings.Join(wiped[:pick(h.author, 1, len(wiped))], ","))
+		}
+		h.try(pick(h.author, "down", "up"), kept)
+	})
+}
+
+// staysLocked has each sync run locked, as one does with no daemon. Other commands unlock.
+func (h *household) staysLocked() {
+	h.locked = true
+	h.try("lock all")
+	h.leaves(h.one())
+	h.during()
+}
+
+// lacksRoom has the disks be too full for an attachment that is left, for a while.
+func (h *household) lacksRoom() {
+	h.try("room all 0")
+	h.attaching = true
+	h.leaves(h.one())
+	h.during()
+	h.try("visit", h.one())
+	h.attaching = false
+	h.try("room all ample")
+}
+
+// hasSlowLink has one device's syncs end before a backlog has come.
+func (h *household) hasSlowLink() {
+	reader := h.one()
+	d := h.other(reader)
+	h.apart(d, "edits", d, 12, "6k")
+	h.try("visit", d)
+	h.try("link", reader, "100ms 64")
+	h.during()
+	for range 1 + h.IntN(3) {
+		h.try("visit", reader, "5s")
+	}
+	h.try("link", reader)
+}

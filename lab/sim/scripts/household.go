@@ -1,0 +1,274 @@
+package scripts
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+)
+
+// household writes a script in which devices take turns, so that most edits have their only other copy in the mailboxes.
+// Ordinary events come between the leaving of an edit and its reading.
+type household struct {
+	*author
+	here, gone []string // gone are lost, and not yet removed
+	saved      []string // those with a backup
+	boxes      []string // the mailboxes that the vault began with
+	site       site
+	// pending is an event that may still come in the middle of the present one.
+	pending func(*household)
+	// afterLeaving, if not nil, follows the next edit that is left.
+	afterLeaving func()
+	// locked has devices be unlocked only for a command, and attaching has each edit be an attachment.
+	locked, attaching bool
+	moved             bool // the vault has been left for a new one, which ends the story
+}
+
+// site is how a vault comes by its servers.
+type site int
+
+const (
+	listed site = iota
+	published
+	offered
+)
+
+// mostDevices bounds the cost of a run.
+const mostDevices = 8
+
+// Left returns the script of a seed for the promise that a left edit is never lost. It draws one to three of the events
+// named, or of all.
+func Left(seed uint64, names ...string) string {
+	if len(names) == 0 {
+		names = Events()
+	}
+	h := &household{author: &author{Rand: rand.New(rand.NewPCG(seed, 9))}}
+	var chosen []string
+	for range pick(h.author, 1, 2, 2, 2, 2, 3, 3) {
+		chosen = append(chosen, h.drawEvent(names))
+	}
+	h.begin(chosen)
+	for range pick(h.author, 1, 1, 2) {
+		h.Shuffle(len(chosen), func(i, j int) { chosen[i], chosen[j] = chosen[j], chosen[i] })
+		for i := 0; i < len(chosen) && !h.moved; i++ {
+			h.turns()
+			first := events[chosen[i]]
+			if i+1 < len(chosen) && (first.lasts || h.IntN(2) == 0) {
+				i++
+				h.pending = events[chosen[i]].write
+			}
+			first.write(h)
+			h.during()
+			h.try("wait", pick(h.author, "1m", "1m", "1h", "9h"))
+		}
+	}
+	h.end()
+	return h.String()
+}
+
+func (h *household) drawEvent(names []string) string {
+	var weighted []string
+	for _, name := range names {
+		weighted = append(weighted, slices.Repeat([]string{name}, events[name].weight)...)
+	}
+	return pick(h.author, weighted...)
+}
+
+// begin makes the vault, on the kind of servers that the events need.
+func (h *household) begin(chosen []string) {
+	h.devices = []string{"A", "B", "C", "D"}[:pick(h.author, 2, 3, 3, 4)]
+	h.here, h.site = slices.Clone(h.devices), pick(h.author, listed, listed, listed, listed, published, offered)
+	if slices.Contains(chosen, "edition") {
+		h.site = published
+	} else if slices.Contains(chosen, "offer") && h.IntN(3) > 0 {
+		h.site = offered
+	}
+	h.relays, h.mailboxes = h.IntN(2), pick(h.author, 1, 2, 3, 3, 3, 4, 6)
+	if h.site == offered {
+		h.relays, h.mailboxes = 0, 0
+	}
+	fmt.Fprintf(h, "setup relays=%d mailboxes=%d spares=%d\n", h.relays, h.mailboxes, spares)
+	fmt.Fprintf(h, "# events: %s\n", strings.Join(chosen, " "))
+	h.vault()
+	for i := range h.mailboxes {
+		h.boxes = append(h.boxes, fmt.Sprint("m", i+1))
+	}
+	switch h.site {
+	case published:
+		h.try("publish", pick(h.author, "", "x4,x5,x6"))
+		h.try("edition", strings.Join(h.boxes, ","))
+		h.try("follow A")
+		h.try("wait 1m")
+	case offered:
+		h.boxes = []string{"x1", "x2"}[:pick(h.author, 1, 1, 2)]
+		h.try("offer", h.one(), strings.Join(h.boxes, ","))
+		h.try("wait 1m")
+		h.try("lan all 0")
+	case listed:
+	}
+	h.try("stop all")
+	h.backs(h.one())
+}
+
+// spares is the number of mailboxes that the first list lacks.
+const spares = 6
+
+// end has the owner remove what he has lost, and use each device again.
+func (h *household) end() {
+	for len(h.gone) > 0 && !h.moved {
+		h.removes(h.one())
+	}
+	for range 2 {
+		for _, i := range h.Perm(len(h.here)) {
+			h.try("visit", h.here[i])
+		}
+	}
+	h.WriteString("kept\n")
+	if !h.moved {
+		h.WriteString("settle\n")
+	}
+}
+
+// during writes the pending event, if there is one.
+func (h *household) during() {
+	if event := h.pending; event != nil && !h.moved {
+		h.pending = nil
+		event(h)
+	}
+}
+
+// meanwhile is a moment in an event at which the pending one may come.
+func (h *household) meanwhile() {
+	if h.IntN(2) == 0 {
+		h.during()
+	}
+}
+
+func (h *household) one() string { return pick(h.author, h.here...) }
+
+func (h *household) has(d string) bool { return slices.Contains(h.here, d) }
+
+func without(names []string, name string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(o string) bool { return o == name })
+}
+
+// other returns another device than d, which it pairs if there is none.
+func (h *household) other(d string) string {
+	if len(without(h.here, d)) == 0 {
+		return h.pairs(d)
+	}
+	return pick(h.author, without(h.here, d)...)
+}
+
+// apart runs a command with no network.
+func (h *household) apart(d string, words ...any) {
+	h.try("offline", d)
+	h.try("start", d)
+	if h.locked {
+		h.try("unlock", d)
+	}
+	if h.try(words...); h.locked {
+		h.try("lock", d)
+	}
+	h.try("stop", d)
+	h.try("online", d)
+}
+
+// runs is apart, and then most often a sync, as the owner is told.
+func (h *household) runs(d string, words ...any) {
+	if h.apart(d, words...); h.IntN(3) > 0 {
+		h.try("visit", d)
+	}
+}
+
+// meets has two devices sync with each other, and with no server.
+func (h *household) meets(d, o string) {
+	both := d + "," + o
+	for _, line := range []string{"cut " + both + " servers", "lan " + both + " 1", "start " + both, "wait 20s", "stop " + both, "lan " + both + " 0", "mend " + both + " servers"} {
+		h.try(line)
+	}
+}
+
+// leaves has a device save something, and sync.
+func (h *household) leaves(d string) {
+	switch kind := h.IntN(8); {
+	case kind == 0 || h.attaching:
+		h.attaches(d)
+	case kind == 1:
+		h.apart(d, "set", d, "bank", h.fresh("v"))
+	default:
+		h.apart(d, "set", d, h.fresh("p"), h.fresh("v"))
+	}
+	h.try("visit", d)
+	if next := h.afterLeaving; next != nil {
+		h.afterLeaving = nil
+		next()
+	}
+}
+
+func (h *household) attaches(d string) {
+	path := h.fresh("p")
+	h.apart(d, "repeat 1 set", d, path, h.fresh("v"), "; attach", d, path, h.fresh("f"), pick(h.author, "1k", "30k"))
+}
+
+// turns is the owner's everyday use.
+func (h *household) turns() {
+	for range h.IntN(4) {
+		switch d := h.one(); h.IntN(6) {
+		case 0, 1:
+			h.try("visit", d)
+		case 2:
+			h.backs(d)
+		default:
+			h.leaves(d)
+		}
+	}
+}
+
+func (h *household) backs(d string) {
+	h.try("backup", d)
+	h.saved = append(without(h.saved, d), d)
+}
+
+// lose destroys a device, unless it is the last.
+func (h *household) lose(d string) {
+	if h.has(d) && len(h.here) > 1 {
+		h.try("destroy", d)
+		h.here, h.gone = without(h.here, d), append(h.gone, d)
+	}
+}
+
+// removes has a device remove a lost one, before it has read anything.
+func (h *household) removes(by string) {
+	if len(h.gone) == 0 {
+		return
+	}
+	if h.IntN(6) == 0 {
+		h.runs(by, "recover", by, "keep", strings.Join(h.here, ","))
+		h.gone = nil
+		return
+	}
+	lost := pick(h.author, h.gone...)
+	h.runs(by, "remove", by, lost)
+	h.gone = without(h.gone, lost)
+}
+
+// pairs adds a device, as a rule with the servers in reach, and returns it.
+func (h *household) pairs(sponsor string) string {
+	n := h.newDevice()
+	h.here = append(h.here, n)
+	if h.IntN(3) == 0 {
+		h.apart(sponsor, "pair", sponsor, n)
+		h.try("stop", n)
+		h.try("online", n)
+		h.meets(sponsor, n)
+		return n
+	}
+	both := sponsor + "," + n
+	for _, line := range []string{"lan " + sponsor + " 1", "start " + sponsor, "unlock " + sponsor, "wait 5s", "pair " + sponsor + " " + n, "wait 20s", "stop " + both, "lan " + both + " 0"} {
+		h.try(line)
+	}
+	return n
+}
+
+func (h *household) full() bool { return len(h.devices) >= mostDevices }
