@@ -9,6 +9,7 @@ export SOURCE_DATE_EPOCH ?= $(shell git log -1 --format=%ct 2>/dev/null)
 VERSION := $(shell sed -n 's/^const Number = "\(.*\)"$$/\1/p' internal/release/release.go)
 DIST ?= dist
 BROTLI_QUALITY ?= 9
+SUFFIX_DAYS ?= 120
 PLATFORMS ?= linux-amd64 linux-arm64 linux-arm darwin-amd64 darwin-arm64 windows-amd64 windows-arm64
 MOBILE := android-arm64 android-arm android-amd64 ios-arm64
 PROGRAMS := keystead keystead-server
@@ -20,7 +21,7 @@ os = $(word 1,$(subst -, ,$*))
 arch = $(word 2,$(subst -, ,$*))
 target = GOOS=$(os) GOARCH=$(arch)
 
-.PHONY: all wasm dist dist-start extension cross browser clean
+.PHONY: all wasm dist dist-start suffixes extension cross browser clean
 
 all: wasm
 	$(build) -o bin/ $(PROGRAMS:%=./cmd/%)
@@ -30,8 +31,12 @@ wasm:
 	GOOS= GOARCH= go run ./packaging/wasm -quality $(BROTLI_QUALITY) internal/app/webapp/built
 
 dist: BROTLI_QUALITY = 11
-dist: extension $(PLATFORMS:%=dist-%) $(patsubst linux-%,deb-%,$(filter linux-%,$(PLATFORMS)))
+dist: suffixes extension $(PLATFORMS:%=dist-%) $(patsubst linux-%,deb-%,$(filter linux-%,$(PLATFORMS)))
 	cd $(DIST) && shasum -a 256 keystead* NOTICES > SHA256SUMS
+
+# An old Public Suffix List takes a provider's customers for one site. The age counts from the commit, so a release can be built again.
+suffixes:
+	GOOS= GOARCH= go run ./packaging/suffixes -days $(SUFFIX_DAYS)
 
 dist-start: wasm
 	mkdir -p $(DIST)

@@ -99,7 +99,7 @@ func (it *item) checkRules() {
 				it.doubt("%q is not the address of a site, so the login is not filled in there", name)
 			}
 		case site.IsPattern(name) && err == nil:
-			it.doubt("%q is a pattern, which counts only at the domains that it names; try it with `keystead search --site`", name)
+			it.doubt("%q is a pattern, which counts only at the domains that it spells out whole; try it with `keystead search --site`", name)
 		case site.IsPattern(name):
 			it.doubt("%v, so it matches no page", err)
 		case err != nil:

@@ -66,13 +66,3 @@ func (p Page) isAtOrUnder(other Page) bool {
 	folder := func(p Page) string { return strings.TrimSuffix(path.Clean(p.segments()), "/") + "/" }
 	return p.host == other.host && strings.HasPrefix(folder(p), folder(other))
 }
-
-// fitsPattern counts a match only if it rests on the page's own domain, and outside https on its scheme too. People write
-// `bank\.example`, which is also found in https://bank.example.stranger.test and https://stranger.test/?bank.example.
-func (p Page) fitsPattern(text string) bool {
-	pattern := compile(text)
-	hosts, otherDomain, otherScheme := p.Hosts(), p, p
-	otherDomain.host, otherScheme.scheme = strings.TrimSuffix(p.host, hosts[len(hosts)-1])+"invalid", "invalid"
-	return pattern != nil && !p.climbs() && pattern.MatchString(p.address()) && !pattern.MatchString(otherDomain.address()) &&
-		(p.scheme == "https" || !pattern.MatchString(otherScheme.address()))
-}

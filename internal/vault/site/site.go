@@ -11,8 +11,8 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/weppos/publicsuffix-go/publicsuffix"
 	"golang.org/x/net/idna"
-	"golang.org/x/net/publicsuffix"
 )
 
 const (
@@ -181,7 +181,7 @@ func (s Site) Hosts() []string {
 	if !s.onWeb() || last[0] == '[' || '0' <= last[0] && last[0] <= '9' { // No top-level domain begins with a digit.
 		return hosts
 	}
-	owned, err := publicsuffix.EffectiveTLDPlusOne(s.host)
+	owned, err := publicsuffix.Domain(s.host)
 	for host := s.host; err == nil && len(host) > len(owned); {
 		_, host, _ = strings.Cut(host, ".")
 		hosts = append(hosts, host)
