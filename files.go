@@ -27,8 +27,6 @@ const (
 	BackupUnknown BackupVerdict = "unknown"
 )
 
-var verdicts = map[recovery.Coverage]BackupVerdict{recovery.Covered: BackupCovered, recovery.Fuller: BackupFuller, recovery.Unproved: BackupUnknown}
-
 // CompareBackup reads a file that a new backup is about to replace. It needs no paper key, and works while locked.
 // A device that was put back may know of no Doubt, so call it first.
 func (v *Vault) CompareBackup(earlier io.Reader) (BackupVerdict, error) {
@@ -41,9 +39,14 @@ func (v *Vault) CompareBackup(earlier io.Reader) (BackupVerdict, error) {
 		return BackupUnknown, nil
 	}
 	v.driver.AwaitComing()
+	v.driver.FindRotInTurns()
 	verdict := BackupUnknown
 	err := v.driver.View(func(c *core.Core) error {
-		verdict = verdicts[c.Replica.Auditor.Compare(c.Replica.Label(), label)]
+		if lost := c.Replica.LostWith(label); lost.IsNone() {
+			verdict = BackupCovered
+		} else if lost.Changes {
+			verdict = BackupFuller
+		}
 		return nil
 	})
 	return verdict, err
@@ -72,7 +75,7 @@ func (v *Vault) NoteFile(f WrittenFile) error {
 	return v.driver.Do(func(c *core.Core) error {
 		noted := recovery.BackupFile{Path: f.Path, Size: f.Size, Modified: f.Modified.UnixNano(), Backup: f.Backup}
 		if !f.Backup {
-			noted.Label = c.Replica.Label()
+			noted.Label = c.Replica.Inventory()
 		}
 		c.Replica.Auditor.NoteFile(noted)
 		return nil
@@ -82,10 +85,11 @@ func (v *Vault) NoteFile(f WrittenFile) error {
 // WrittenFiles lists the latest 256 that NoteFile was given, oldest first, and then by their paths alone those in the backup folder. A device that was put back has forgotten the later
 // ones, so replace no export that is not among them. The backups may have values that have since been purged.
 func (v *Vault) WrittenFiles() (files []WrittenFile, err error) {
+	v.driver.FindRotInTurns() // An export may have the last sound copy of an attachment.
 	err = v.driver.View(func(c *core.Core) error {
-		own := c.Replica.Label()
+		own := c.Replica.Inventory()
 		files = lists.Map(c.Replica.Auditor.Files(), func(f recovery.BackupFile) WrittenFile {
-			covered := !f.Backup && c.Replica.Auditor.Compare(own, f.Label) == recovery.Covered
+			covered := !f.Backup && c.Replica.Auditor.Lost(f.Label, own).IsNone()
 			return WrittenFile{Path: f.Path, Size: f.Size, Modified: time.Unix(0, f.Modified).UTC(), Backup: f.Backup, Covered: covered}
 		})
 		kept := c.Replica.Auditor.Rotation()

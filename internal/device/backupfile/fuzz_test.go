@@ -56,7 +56,7 @@ func FuzzLabel(f *testing.F) {
 		_ = frames.WriteLabelled(&b, backupKind, sealed, func(emit func([]byte) error) error { return emit([]byte("frame")) })
 		return b.Bytes()
 	}
-	sound := format.Encode(recovery.NewLabel([]format.Ref{{Seq: 1}}, []format.Hash{{1}}, nil))
+	sound := format.Encode(recovery.NewInventory([]format.Ref{{Seq: 1}}, []format.Hash{{1}}, nil))
 	f.Add(sound)
 	f.Add(file(sound))
 	f.Fuzz(func(t *testing.T, data []byte) {

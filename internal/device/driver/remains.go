@@ -32,7 +32,7 @@ func (d *Driver) beginStrandedBackup(lacks []status.Lack) (func(io.Writer) error
 	}
 	stranded := onlyReading(d.options)
 	stranded.store, stranded.core = left, c
-	write, err := stranded.beginBackupOf(d.core.Replica.Label(), lacks)
+	write, err := stranded.beginBackupOf(d.core.Replica.Inventory(), lacks)
 	if err != nil {
 		return nil, errors.Join(err, left.Close())
 	}

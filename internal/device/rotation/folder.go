@@ -87,7 +87,7 @@ func list(dir string, signers map[format.DeviceID]bool) (names []string, err err
 }
 
 // read returns a file's label and SHA-256. It finds no label in one that is cut short, unreadable or another vault's.
-func read(path string, home crypt.Secret) (label recovery.Label, sum format.Hash, found bool) {
+func read(path string, home crypt.Secret) (label recovery.Inventory, sum format.Hash, found bool) {
 	f, err := os.Open(path)
 	if err != nil {
 		return label, sum, false

@@ -83,7 +83,7 @@ func (k *Keeper) await(ctx context.Context, last pass, pause, patience time.Dura
 				return false
 			}
 			changes = r.Changes()
-			changed = !r.Label().Equal(last.own) || last.lacks != (len(status.OfBackup(c.Lacks())) > 0)
+			changed = !r.Inventory().Equal(last.own) || last.lacks != (len(status.OfBackup(c.Lacks())) > 0)
 			return changed
 		})
 		ended := turn.Err() != nil

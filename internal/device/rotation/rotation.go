@@ -54,7 +54,7 @@ type pass struct {
 	signers map[format.DeviceID]bool
 	home    crypt.Secret
 	// own is the device's label as it began, and age the store's.
-	own   recovery.Label
+	own   recovery.Inventory
 	age   int64
 	lacks bool
 	size  int64 // of the file that it wrote
@@ -81,7 +81,7 @@ func (k *Keeper) Pass(ctx context.Context) error {
 		r.Tick()
 		p = pass{
 			Rotation: r.Auditor.Rotation(), self: r.ID(), signers: ownSigners(r), home: r.Places.HomeSecret(),
-			own: r.Label(), age: r.Timeline.Age(), lacks: len(status.OfBackup(c.Lacks())) > 0,
+			own: r.Inventory(), age: r.Timeline.Age(), lacks: len(status.OfBackup(c.Lacks())) > 0,
 		}
 		return nil
 	})
@@ -141,9 +141,9 @@ func (p *pass) path(i int) string { return filepath.Join(p.Folder, p.Files[i].Na
 func (p *pass) isShort() bool { return strings.HasSuffix(p.Files[len(p.Files)-1].Name, short) }
 
 // latest reads the last file, and finds nothing unless that is as this store wrote it.
-func (p *pass) latest() (recovery.Label, bool) {
+func (p *pass) latest() (recovery.Inventory, bool) {
 	if len(p.Files) == 0 {
-		return recovery.Label{}, false
+		return recovery.Inventory{}, false
 	}
 	last := len(p.Files) - 1
 	label, sum, found := read(p.path(last), p.home)
@@ -164,7 +164,7 @@ func (k *Keeper) takeStock(p *pass) (fuller, err error) {
 		}
 		path := filepath.Join(p.Folder, name)
 		label, _, found := read(path, p.home)
-		if found && k.holds(func(c *core.Core) bool { return c.Replica.Auditor.Compare(c.Replica.Label(), label) == recovery.Fuller }) {
+		if found && k.holds(func(c *core.Core) bool { return c.Replica.LostWith(label).Changes }) {
 			fuller = fmt.Errorf("%s has changes that this device lacks; if no sync brings them, recover from that file, or move it away", path)
 		} else {
 			p.Files = append(p.Files, recovery.Rotated{Name: name, Age: p.age})
@@ -214,7 +214,7 @@ func (k *Keeper) prune(p *pass) (err error) {
 		label, _, found := read(p.path(i), p.home)
 		later, sound := latest()
 		goes := found && sound && k.holds(func(c *core.Core) bool {
-			return c.Replica.Auditor.Supersedes(c.Replica.Label(), later, label) && (expired || c.Replica.OnlyEditedSince(label))
+			return c.Replica.Auditor.Supersedes(c.Replica.Inventory(), later, label) && (expired || c.Replica.OnlyEditedSince(label))
 		})
 		if !goes {
 			continue

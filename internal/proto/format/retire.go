@@ -20,6 +20,8 @@ type Leaving struct {
 const (
 	// MaxPurgedChunks bounds those that a request names, since its signer has an allowance.
 	MaxPurgedChunks = 4096
+	// MaxInventoried bounds what a request, or a backup's label, lists as missing. Beyond it only equal sets can be compared.
+	MaxInventoried = 4096
 	// MaxConfirmed bounds the acts that an admission names as confirmed, since that has a size limit.
 	MaxConfirmed = 64
 )

@@ -44,13 +44,12 @@ func (au *Auditor) Rotation() (r Rotation) {
 func (au *Auditor) SetRotation(r Rotation) { au.tx.Put(kv.Meta, rotationKey, format.Encode(r)) }
 
 // Supersedes reports whether one backup has all of another, and this device has too.
-func (au *Auditor) Supersedes(own, later, earlier Label) bool {
-	return au.Compare(own, later) == Covered && au.Compare(own, earlier) == Covered && au.Compare(later, earlier) == Covered &&
-		history.HasAll(au.local.Graph.Under(later.Frontier), earlier.Frontier)
+func (au *Auditor) Supersedes(own, later, earlier Inventory) bool {
+	return au.Lost(later, own).IsNone() && au.Lost(earlier, own).IsNone() && au.Lost(earlier, later).IsNone()
 }
 
 // OnlyEditedSince reports whether the history shows that no checkpoint, removal or one of some purges has followed a backup.
-func (au *Auditor) OnlyEditedSince(l Label, purges []format.Hash) bool {
+func (au *Auditor) OnlyEditedSince(l Inventory, purges []format.Hash) bool {
 	graph, roster := au.local.Graph, au.trust.Roster()
 	had := graph.Under(l.Frontier)
 	erased := func(author format.DeviceID) bool { return graph.Floor(author) > history.TopOf(l.Frontier, author) }
@@ -61,9 +60,4 @@ func (au *Auditor) OnlyEditedSince(l Label, purges []format.Hash) bool {
 		return !had.Has(n.Ref) && (n.Kind == format.Checkpoint || slices.Contains(purges, n.Hash))
 	}
 	return !slices.ContainsFunc(graph.Authors(), erased) && !slices.ContainsFunc(roster.Acts, removes) && !slices.ContainsFunc(graph.Log(), takes)
-}
-
-// Equal reports whether two labels name the same.
-func (l Label) Equal(o Label) bool {
-	return slices.Equal(l.Frontier, o.Frontier) && l.Gaps == o.Gaps && l.Aside == o.Aside
 }

@@ -11,13 +11,13 @@ import (
 // AuditorView is all that the layers above the replica may call of the Auditor.
 type AuditorView interface {
 	BackupSigner() (signer *membership.Member, time int64, err error)
-	Compare(own, earlier Label) Coverage
 	Files() []BackupFile
 	HasRecent(now time.Time) bool
+	Lost(going, staying Inventory) Loss
 	NoteFile(f BackupFile)
 	NoteMade(m BackupMade)
 	Rotation() Rotation
-	Supersedes(own, later, earlier Label) bool
+	Supersedes(own, later, earlier Inventory) bool
 	TakeLeftNote() []status.Lack
 	WriterLacked() ([]status.Lack, error)
 }

@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/peers"
+	"keystead.example/keystead/internal/vault/recovery"
 	"keystead.example/keystead/internal/vault/status"
 	"keystead.example/keystead/internal/vault/trust"
 )
@@ -50,11 +51,12 @@ func (r *Replica) AskToRetire() error {
 			return err
 		}
 	}
-	if last := r.trust.Roster().Request(r.trust.Self()); last != nil && r.local.Graph.Holds(last.Ref()) &&
+	own := r.inventoryInUse()
+	if last := r.trust.Roster().Request(r.trust.Self()); last != nil && r.local.Graph.Holds(last.Ref()) && last.Op.Gaps == own.Gaps &&
 		slices.Equal(last.Op.Leaving.Purges, purges) && slices.Equal(last.Op.Leaving.Chunks, leaving.Chunks) {
 		return nil
 	}
-	_, err = r.sign(format.Header{Kind: format.Retire, Op: &format.Op{Leaving: leaving}})
+	_, err = r.sign(format.Header{Kind: format.Retire, Op: &format.Op{Leaving: leaving, Gaps: own.Gaps, Missing: own.Missing}})
 	return err
 }
 
@@ -171,15 +173,20 @@ func (r *Replica) checkHeir(m *membership.Member) error {
 	if err := r.writable(); err != nil {
 		return err
 	}
-	switch p := r.peers.Get(m.ID); {
+	p := r.peers.Get(m.ID)
+	switch {
 	case request == nil || p == nil:
 		return errors.New("that device has not asked to be retired")
 	case r.trust.Self().Browser != nil:
 		return errors.New("a browser cannot take over, since it may lose its storage")
 	case r.Retiring():
 		return ErrRetiring
-	case !r.local.Graph.Holds(request.Ref()) || !r.local.Graph.HoldsAll(request.Op.Leaving.Tips) || r.Label().Gaps != (format.Digest{}) || !r.hasKeysOf(m):
-		return errors.New("this device does not have all the edits, attachments and keys of that one yet")
+	}
+	switch lost := r.auditor.Lost(inventoryIn(request), r.inventoryInUse()); {
+	case !lost.IsNone():
+		return fmt.Errorf("this device does not have all that the other holds yet, and lacks %s", lost)
+	case !r.hasKeysOf(m):
+		return errors.New("this device does not have all the keys of that one yet")
 	case r.inDoubt():
 		return ErrRetireInDoubt
 	case len(p.Copies) > 0 || p.Stated.Restored:
@@ -188,6 +195,12 @@ func (r *Replica) checkHeir(m *membership.Member) error {
 		return errors.New("a paired browser gets its code from that device")
 	}
 	return r.canUndo(request.Op.Leaving)
+}
+
+// inventoryIn returns the inventory that a request states. A device that carries edits does not ask.
+func inventoryIn(request *format.Revision) recovery.Inventory {
+	op := request.Op
+	return recovery.Inventory{Frontier: append(slices.Clip(op.Leaving.Tips), request.Ref()), Gaps: op.Gaps, Missing: op.Missing, AllGaps: true}
 }
 
 func (r *Replica) hasKeysOf(m *membership.Member) bool {
@@ -234,6 +247,9 @@ func (r *Replica) isHandedOver(request *format.Revision) bool {
 	if len(r.carried.Entries()) > 0 || !graph.Holds(request.Ref()) {
 		return false
 	}
+	if r.hasGainedSince(request) {
+		return false
+	}
 	var allowed []history.Set
 	for _, b := range self.Bounds {
 		allowed = append(allowed, graph.Under(r.trust.AllowedBy(b)))
@@ -246,4 +262,13 @@ func (r *Replica) isHandedOver(request *format.Revision) bool {
 		}
 		return n.Kind.HasValues() && !named.Has(n.Ref) && (own || !acks.Synced(n.Hash))
 	})
+}
+
+// hasGainedSince reports whether a chunk that a request gave as missing may have come since, and no peer has said that it lacks none.
+// The heir has signed without that chunk.
+func (r *Replica) hasGainedSince(request *format.Revision) bool {
+	if lost := r.auditor.Lost(r.inventoryInUse(), inventoryIn(request)); lost.Parts == 0 && !lost.Unlisted {
+		return false
+	}
+	return !r.peers.Any(func(p *peers.Peer) bool { return p.Browser == nil && r.peers.Confirmed(p, request) && !p.HasGap() })
 }

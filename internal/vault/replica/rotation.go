@@ -51,7 +51,7 @@ func (r *Replica) showSigner() {
 }
 
 // OnlyEditedSince reports whether this device can see that no purge or removal has followed a backup. A locked one cannot.
-func (r *Replica) OnlyEditedSince(l recovery.Label) bool {
+func (r *Replica) OnlyEditedSince(l recovery.Inventory) bool {
 	notes, err := r.eraser.Purges()
 	var purges []format.Hash
 	for _, n := range notes {

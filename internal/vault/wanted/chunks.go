@@ -3,6 +3,7 @@ package wanted
 import (
 	"crypto/sha256"
 	"iter"
+	"maps"
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
@@ -116,14 +117,7 @@ func (st *Chunks) ChunksToCome() int { return st.toComeWithout(nil) }
 
 func (st *Chunks) toComeWithout(givenUp []format.Hash) int {
 	spare := st.checkpoints.ForgottenChunks()
-	for _, k := range st.checkpoints.All() {
-		for _, h := range k.SnapshotChunks() {
-			needed := st.chunks.IsRotted(h) && st.basis.RestsOnRot()
-			if st.chunks.Misses(h) && k.Spine != nil && st.checkpoints.Holes().Digest == nil && !needed {
-				spare[h] = true
-			}
-		}
-	}
+	maps.Copy(spare, st.needlessSnapshots())
 	for _, h := range st.rottedInAttic() {
 		spare[h] = true
 	}
