@@ -759,6 +759,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [The extension takes the last masked field for the new password](extension-takes-the-wrong-field.md)
 - [A failed flush of the tail, and a later power cut, lost the vault](failed-tail-flush-then-power-cut.md)
 - [A mailbox's false notices went unlogged if its next answer was forged too](false-notices-go-unlogged-beside-a-forged-answer.md)
+- [`backup --force` and the rotation destroyed the last copy of an attachment](force-destroys-the-last-copy-of-an-attachment.md)
 - [`--force` wrote over the store](force-writes-over-the-vault.md)
 - [Four small faults of the clients](four-small-faults-of-clients.md)
 - [Three frozen mailboxes stall devices that take turns, beside an honest fourth](frozen-mailboxes-stall-turns-beside-an-honest-one.md)
@@ -834,6 +835,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [A renewal while the peer is away ends a restored device's doubt](renew-with-a-peer-away-ends-the-doubt.md)
 - [Restart did nothing on a first visit](restart-did-nothing-on-a-first-visit.md)
 - [`restore` says that a record is not in the trash, once its path is used again](restore-misses-a-record-whose-path-is-used-again.md)
+- [`retire` never ended once an attachment had been given up](retire-waits-beside-a-lost-attachment.md)
 - [Retiring erases the last copy of a purged attachment](retiring-erases-a-purged-attachment.md)
 - [A revoked token went on working](revoked-token-goes-on-working.md)
 - [A device erased without looking for rot in its attachments](rot-in-an-attachment-is-not-looked-for.md)
