@@ -1488,3 +1488,12 @@ A second reader, a model that wrote none of them, read the changes of the last f
 So it asked for more than it had set up. That this is what happened in the one failure is not shown: in two runs here, with an edit on either device, both exposed the twin. A rare fault that keeps word from `b` is not ruled out.
 The scenario `two-incarnations` still wants the finding on both. The test could still fail by chance, if `a` exposes the twin before the edit and `b` never does.
 A strict form would hold back UDP until `a` has deposited. That was not built, since it could not be run often enough to rule out failures by chance.
+
+## Every device sweeps
+
+These await a second reader.
+
+| Test | Change | Why |
+|---|---|---|
+| The transcript `roll` | `get` on the NAS first exits 7 with the good value, and exits 0 after `held discard` | The suspended phone's left edit is now read and held. Nothing tells it from an honest lost device's. It still must not apply |
+| `TestAnEarlierKeyIsKeptUntilEveryPeerHasHeard`, `TestAnEarlierKeyWhoseSlotsAreNeverReadIsKeptForAWeek` | They let a week pass on the clock, and no longer alter one stored entry | An earlier key now stays for the sweep's whole week, since a mailbox may come into view late. Both still want the key gone in the end |

@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/testrun"
 )
 
@@ -372,7 +371,9 @@ func TestAFollowerReadsARemovedDevicesSlots(t *testing.T) {
 		}
 	})
 	subtest(t, "at once", func(t *testing.T) {
-		knownbug.Shows(t, "a-follower-forgets-unread-slots", followAfterARemoval(t, false))
+		if err := followAfterARemoval(t, false); err != nil {
+			t.Error(err)
+		}
 	})
 }
 

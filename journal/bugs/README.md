@@ -18,13 +18,10 @@ The letter gives the kind: **L** lost data or a false "synced", **S** security, 
 - [A crowd is still late when most servers die, and collapses on a starved host](a-crowd-is-late-or-collapses.md)
 - [In a crowd, devices that meet on the third relay can still miss the 30 seconds](a-crowd-is-slow-to-use-the-third-relay.md)
 - [A notice that a mailbox drops is not made up until the next round](a-dropped-notice-waits-for-the-next-round.md)
-- [A device that follows a new paper key forgets to read a removed device's slots](a-follower-forgets-unread-slots.md)
 - [A large edit is late beside mailboxes that answer datagrams and take no connection](a-large-edit-is-late-beside-undialled-mailboxes.md)
 - [A removed device's late edit can still apply, and is then in doubt](a-late-edit-can-still-apply.md)
-- [What a lost device had left is never read once it is removed](a-lost-devices-left-edit-is-never-read.md)
 - [Damage to both copies of an act or a seal cost more than was in them](a-lost-sector-can-cost-a-sole-device-more.md)
 - [After some 60 renewals, a newcomer is not told that it is suspended](a-newcomer-beyond-the-welcome-is-not-told.md)
-- [If a remover is lost before it reads, nobody reads the removed device's slots](a-remover-is-lost-before-it-reads.md)
 - [While a restored device waits for a gone peer, its other peer shows edits as local-only](a-restored-devices-wait-keeps-its-peer-local-only.md)
 - [A keeper that is put back from a backup signs before it has caught up, and a sync can then miss an edit](a-restored-keeper-signs-before-it-has-caught-up.md)
 - [A removed device under new keys can fail a newcomer's `sync` for a week](a-thief-poses-as-a-stranger.md)
@@ -72,6 +69,9 @@ Each of these has the argument why no program could do better, a second reading 
 
 ## Fixed
 
+- [What a lost device had left is never read once it is removed](a-lost-devices-left-edit-is-never-read.md)
+- [A device that follows a new paper key forgets to read a removed device's slots](a-follower-forgets-unread-slots.md)
+- [If a remover is lost before it reads, nobody reads the removed device's slots](a-remover-is-lost-before-it-reads.md)
 - [A browser never asked the keeper, and was cut off once its servers had left](a-browser-never-asks-the-keeper.md)
 - [C1. `doctor` fails a peer that is about to answer](C1-doctor-judges-a-busy-peer-too-soon.md)
 - [C1. Two server tests fail on a busy machine](C1-server-tests-on-a-busy-machine.md)

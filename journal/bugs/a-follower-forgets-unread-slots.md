@@ -1,8 +1,8 @@
 # A device that follows a new paper key forgets to read a removed device's slots
 
-State: open
+State: fixed
 
-**How it shows.** A phone leaves an edit and is lost. The laptop removes it while the mailboxes are down, and so has yet to read its slots. A third device runs `paper-key replace --no-sync`.
+**How it showed.** A phone leaves an edit and is lost. The laptop removes it while the mailboxes are down, and so has yet to read its slots. A third device runs `paper-key replace --no-sync`.
 The mailboxes come back, and the laptop runs `join --follow` before any sync. It says that it brought no value, and `get` exits 0 with the old password. With one `sync` before the `join`, the edit is held.
 A model tester showed both on the real programs.
 
@@ -11,4 +11,6 @@ A model tester showed both on the real programs.
 **Why the mover's guard was not used.** `paper-key replace` can refuse, because `--no-sync` overrides that. `join --follow` has no such flag, and a dead mailbox, if it is one of two, keeps the slots unread until they expire.
 A refusal would keep the device in a vault whose paper key may be known. A fix has to sync the old vault before it gives way, as the mover does, and settle what happens when that fails.
 
-**Test.** `TestAFollowerReadsARemovedDevicesSlots` is expected to fail, and passes with a sync first.
+**Fix** (`moving.go`, `followTo`). A follower with unread slots syncs the old vault first. If they are still unread then, it follows all the same and warns.
+
+**Test.** `TestAFollowerReadsARemovedDevicesSlots` failed without the fix.

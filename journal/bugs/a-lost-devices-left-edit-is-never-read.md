@@ -1,8 +1,6 @@
 # What a lost device had left is never read once it is removed
 
-State: open
-
-All but one rare case is fixed. What stays is at the end.
+State: fixed
 
 **How it showed.** A phone leaves an edit in the mailboxes, and is lost together with the laptop. The owner recovers from the laptop's backup, which removes both. The laptop's left edits arrived held. The phone's never did, and nothing said so.
 The same happened when a paired device removed a lost one before it had synced. A model tester saw the first on the real programs.
@@ -41,13 +39,15 @@ After a recovery, the grant is to no device that is left. The edit then waits, r
 | Store every grant as it comes | No: the hand-over can run before the edit has come, and entries that linger stop `devices retire` |
 | Hold copies of paired devices' edits too | Not built. It would end the first remainder below. But at each ordinary removal, edits that are on their way from a sound device would be shown as a thief's, and could be discarded |
 
-## What stays
+## What 0.8.0 left open
 
 - An edit whose author reached no mailbox, and that only another device left for it, if both are lost and the owner removes the second one first, syncs, and only then removes the author. To name both in one command avoids that.
 - By reasoning: an edit under a third device's new key, whose grant the slot leaves to that device's own deposit, if that is read later.
 - By design: what lies past the bounds, and what is left after the reading, since a thief could go on for ever. A deposit that is sealed to neither the remover nor its backup's writer cannot be opened.
 
-**Tests.** `lab/sim/known/a-passed-on-edit-is-read-too-early.txt` is expected to fail. These scenarios fail without the fix: `a-remover-reads-the-*`, `a-recovery-reads-another-*`, `a-rescue-reads-every-*`, `a-lost-devices-slot-*` and `a-thiefs-slot-is-read-once`. `two-lost-devices-are-removed-in-turn` failed in 16 of 20 seeds without the earlier places.
+Since 0.9.0 there is one sweep for all removed keys, which shares their grants and begins anew at each further removal. That ends the first two.
+
+**Tests.** These scenarios fail without the fixes: `a-passed-on-edit-is-read-too-early`, `a-remover-reads-the-*`, `a-recovery-reads-another-*`, `a-rescue-reads-every-*`, `a-lost-devices-slot-*` and `a-thiefs-slot-is-read-once`. `two-lost-devices-are-removed-in-turn` failed in 16 of 20 seeds without the earlier places.
 `TestWhatIsTakenFromARemovedDevicesSlotIsBounded` fails without the bounds.
 The scenarios `a-lost-devices-edit-is-under-its-own-key`, `a-lost-devices-key-*` and `a-lost-device-passes-on-an-edit` failed without the second fix.
 `TestALostDevicesKeyOpensItsEditAndIsNotKept`, `TestAThiefsUselessGrantLeavesNoDoubt` and `TestAThiefsGrantDoesNotCostAnotherLostDevicesEdit` hold the thief's side.

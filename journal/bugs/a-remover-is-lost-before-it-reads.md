@@ -1,14 +1,12 @@
 # If a remover is lost before it reads, nobody reads the removed device's slots
 
-State: open
-
-It is fixed if the owner removes the remover while the mailboxes still have the edit. What stays is at the end.
+State: fixed
 
 **How it showed.** B leaves an edit and is lost. A removes it while no mailbox answers, and C learns that from A. Then A is lost too, and C removes it. C never read B's slot: `get` exited 0 with the old value, and nothing was held. A model tester saw it on the real programs.
 
 **Cause.** Only the device that signs a removal [reads the slots](a-lost-devices-left-edit-is-never-read.md). One that learns of it stops reading them, and cannot tell whether the remover has.
 
-**Fix** (`vault/servers/places_unfinished.go`). Whoever removes a device takes over its reading. It also reads the slots of those that the device had removed in the last seven days, and so on, 16 at most. A removal by the paper key counts too, since it does not say on which device it was made.
+**The first fix,** in 0.8.0. Whoever removes a device takes over its reading. It also reads the slots of those that the device had removed in the last seven days, and so on, 16 at most. A removal by the paper key counts too, since it does not say on which device it was made.
 
 | Option | Verdict |
 |---|---|
@@ -18,9 +16,9 @@ It is fixed if the owner removes the remover while the mailboxes still have the 
 
 **The price.** Such a second removal reads a thief's slot once more, and holds what he has left there since.
 
-## What stays
+## The second fix
 
-- Until the remover is removed, the edit is late, and no read warns. If the deposit expires first, it is lost.
-- By reasoning: the first removal reaches C only after C has signed the second.
+That left two holes. Until the remover was removed, the edit was late, no read warned, and it could expire. And the first removal could reach C only after C had signed the second.
+So the first option was built after all: every device that stores a removal sweeps the mailboxes (`vault/servers/places_past.go`). The first fix is deleted.
 
-**Tests.** `lab/sim/known/a-lost-remover-is-removed-too-late.txt` is expected to fail. The scenario `a-remover-is-lost-before-it-reads` fails without the fix. `a-purge-outlasts-a-second-reading` shows that the second reading brings back nothing that was discarded and erased. It passes without the fix too.
+**Tests.** The scenarios `a-lost-remover-is-removed-too-late` and `a-remover-is-lost-before-it-reads` fail without the sweep. `a-purge-outlasts-a-second-reading` shows that a second reading brings back nothing that was discarded and erased.

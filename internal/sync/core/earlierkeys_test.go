@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"testing"
+	"time"
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
@@ -18,6 +19,15 @@ func takeNewKeys(m *member, name string, keepOld bool) *thief {
 	m.rig.ok(m.Replica.Renew(m.keys, crypt.Wrapped{}, keepOld))
 	m.flush()
 	return thief
+}
+
+// runFor lets time pass by the hour, as for a daemon that reaches no server.
+func (m *member) runFor(d time.Duration) {
+	for end := m.rig.elapsed + d; m.rig.elapsed < end; {
+		m.rig.elapsed += time.Hour
+		m.Replica.RequestUpkeep()
+		m.flush()
+	}
 }
 
 func opensEarlier(m *member, envelope []byte) bool {
@@ -36,7 +46,7 @@ func TestAnEarlierKeyIsKeptUntilEveryPeerHasHeard(t *testing.T) {
 		}
 		return nil
 	}))
-	laptop.Replica.Places.ForgetAbandoned(laptop.Replica.Places.Abandoned()[0]) // as when it has read the old key's slots
+	laptop.runFor(wire.Retention + time.Hour) // No mailbox has the old key's slots any more.
 	for i, peer := range []*member{phone, tablet} {
 		if !opensEarlier(laptop.copy(), envelope) {
 			t.Fatalf("the key is gone when %d of 2 peers have heard", i)
@@ -55,12 +65,8 @@ func TestAnEarlierKeyWhoseSlotsAreNeverReadIsKeptForAWeek(t *testing.T) {
 	laptop, envelope := all[0], all[1].envelopes()[0]
 	takeNewKeys(laptop, "d0", false)
 	meet(all...)
-	slots := laptop.Replica.Places.Abandoned()[0]
 	for _, kept := range []bool{true, false} {
-		slots.At -= (wire.Retention * 3 / 5).Milliseconds()
-		slots.Age -= (wire.Retention * 3 / 5).Milliseconds()
-		laptop.Replica.RequestUpkeep()
-		if laptop.flush(); opensEarlier(laptop.copy(), envelope) != kept {
+		if laptop.runFor(wire.Retention * 3 / 5); opensEarlier(laptop.copy(), envelope) != kept {
 			t.Errorf("the key is kept: %v", !kept)
 		}
 	}
