@@ -53,12 +53,17 @@ func (v *vault) owedThrough(box *node, from, to *member, deposit, visit span) (*
 	due := max(visit.from, since+limit) + limit
 	moved := slices.ContainsFunc(v.removals, func(o *removal) bool { return o.at <= due })
 	swapped := from.lostDisk(r.made, since+limit) || from.swapped(r.made, since+limit) || to.swapped(always, due)
-	emptied := box.sufferedBetween(r.made, due, record.Wipe, record.Restore) || slices.ContainsFunc(box.lies, func(l lie) bool { return l.from <= due && l.to > r.made })
-	expired := due-r.made+v.jumped(r.made-lag, due)+box.drift(due) >= retention
-	if due > visit.to || moved || swapped || emptied || expired {
+	// After a removal or a restore the reading is not timed. checkLeft requires that it loses nothing.
+	if due > visit.to || moved || swapped || v.spoils(box, r.made, due) {
 		return nil, never
 	}
 	return r, due
+}
+
+// spoils reports whether a mailbox may lose, hide or expire by some time what was made at another.
+func (v *vault) spoils(box *node, made, by time.Duration) bool {
+	lied := slices.ContainsFunc(box.lies, func(l lie) bool { return l.from <= by && l.to > made })
+	return lied || box.sufferedBetween(made, by, record.Wipe, record.Restore) || by-made+v.jumped(made-lag, by)+box.drift(by) >= retention
 }
 
 // backlog is the size of the revisions that existed at t and that m lacked.

@@ -18,7 +18,7 @@ func (h *history) finals(vault string) []*call {
 }
 
 // atRisk reports whether the manual allows an acknowledged edit to be lost: it
-// was not yet reported synced when its device was removed, or when its folder
+// was not yet reported synced or left when its device was removed, or when its folder
 // was replaced by a copy from before it.
 func (h *history) atRisk(edit *call) bool {
 	var deadline time.Duration
@@ -34,7 +34,18 @@ func (h *history) atRisk(edit *call) bool {
 			return false
 		}
 		s, ok := c.status()
-		return ok && s.LocalOnly == 0
+		return ok && (s.LocalOnly == 0 || h.callsLeft(c, s, edit))
+	})
+}
+
+// callsLeft reports whether a sync says that an earlier edit is left for the others, in mailboxes that stay honest and keep their data.
+func (h *history) callsLeft(sync *call, s status, edit *call) bool {
+	if s.Left == nil || s.Left.Mailboxes < s.Left.Needed || edit.Op == opAttach && s.Left.WithoutAttachments {
+		return false
+	}
+	return !slices.ContainsFunc(h.Faults, func(f fault) bool {
+		used := slices.ContainsFunc(s.Paths, func(p path) bool { return p.Role == "mailbox" && p.Addr == f.Target })
+		return used && (f.Harm == lie || (f.Harm == wipeServer || f.Harm == rewindServer) && f.End >= sync.Start)
 	})
 }
 

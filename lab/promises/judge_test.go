@@ -182,6 +182,28 @@ func TestASaveThatItsRemoverMissedMayBeHeld(t *testing.T) {
 	}
 }
 
+func TestALeftSaveOutlastsItsAuthorsRemoval(t *testing.T) {
+	for name, test := range map[string]struct {
+		left  *deposit
+		fault harm
+		want  string
+	}{
+		"it was left":                {&deposit{Mailboxes: 2, Needed: 2}, killServer, "BROKEN"},
+		"too few mailboxes had it":   {&deposit{Mailboxes: 1, Needed: 2}, killServer, "held"},
+		"a mailbox has lost it":      {&deposit{Mailboxes: 2, Needed: 2}, wipeServer, "held"},
+		"no sync has called it left": {nil, killServer, "held"},
+	} {
+		s := newStory(t)
+		s.named["save"].Device, s.named["probe"].Device = "stolen", "stolen"
+		s.named["probe"].Stdout = says(t, status{Head: "h2", LocalOnly: 1, Left: test.left, Paths: []path{{Role: "mailbox", Addr: "box"}}})
+		s.Faults = append(s.Faults, fault{span: s.tick(), Harm: test.fault, Target: "box"})
+		delete(s.named["b ends"].State, "once")
+		if got := outcomeOf(&s.history, "saved"); got != test.want {
+			t.Errorf("%s: the verdict is %s, want %s", name, got, test.want)
+		}
+	}
+}
+
 func TestDoctoredRecordsFail(t *testing.T) {
 	type calls = map[string]*call
 	alarm := func(f finding) string { return says(t, status{Head: "h3", Alarms: []finding{f}}) }

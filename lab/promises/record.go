@@ -106,6 +106,13 @@ type status struct {
 	Alarms        []finding
 	Warnings      []finding
 	Paths         []path
+	Left          *deposit // only from `sync`
+}
+
+// deposit says in how many mailboxes a sync has left the device's edits.
+type deposit struct {
+	Mailboxes, Needed  int
+	WithoutAttachments bool `json:"without_attachments"`
 }
 
 func (s status) knowsOfCopy() bool {
