@@ -11,7 +11,6 @@ import (
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/replica"
 	"keystead.example/keystead/internal/vault/status"
-	"keystead.example/keystead/lab/sim/env"
 )
 
 // mostRemedies is how often the owner does what a device says, for the sake of one left edit.
@@ -51,9 +50,9 @@ func (w *world) checkLeft() {
 		doubt := w.firstDoubt()
 		switch {
 		case doubt == "":
-			env.Fail(p.check("left-lost"), "no device has a doubt, but %s lacks %s", d.Name, w.describePromise(p))
-		case tries == mostRemedies || !w.takeRemedy():
-			env.Fail(p.check("left-doubted"), "%s, and %s lacks %s", doubt, d.Name, w.describePromise(p))
+			w.breach(p, "left-lost", "no device has a doubt, but "+d.Name+" lacks")
+		case tries >= mostRemedies || !w.takeRemedy():
+			w.breach(p, "left-doubted", doubt+", and "+d.Name+" lacks")
 		}
 	}
 }
@@ -64,9 +63,10 @@ func (w *world) checkMoved() {
 	for _, p := range w.standing() {
 		if !p.moved && !slices.ContainsFunc(w.survivors(), func(d *device) bool { return slices.Contains(w.keptBy(d), p) }) {
 			if doubt := w.firstDoubt(); doubt != "" {
-				env.Fail(p.check("left-doubted"), "%s, and the new vault lacks %s", doubt, w.describePromise(p))
+				w.breach(p, "left-doubted", doubt+", and the new vault lacks")
+			} else {
+				w.breach(p, "left-lost", "the new vault lacks")
 			}
-			env.Fail(p.check("left-lost"), "the new vault lacks %s", w.describePromise(p))
 		}
 	}
 }

@@ -23,6 +23,8 @@ type ledger struct {
 	// leftAtEnd has only `kept` and `settle` look for the edits, which tells a lost edit from a late one.
 	leftAtEnd bool
 	moved     bool // some device has gone to a new vault
+	// deferred is the first failure about an edit that had been delivered. It waits for the script's end, so as to hide no other.
+	deferred *env.Failure
 }
 
 // promise is the word of a sync that an edit is left.
@@ -95,16 +97,15 @@ func (p *promise) wiped() (wiped []*server) {
 	return wiped
 }
 
-// check names a failure. An edit that every peer had confirmed, and whose holders were then lost or put back, is a kind of its own.
-func (p *promise) check(name string) string {
-	if p.confirmed {
-		return name + "-after-delivery"
+// breach fails a check. An edit that every peer had confirmed, and whose holders were then lost or put back, is a kind of its own.
+func (w *world) breach(p *promise, check, what string) {
+	detail := fmt.Sprintf("%s %s=%.20s of %s, which was called left", what, p.Path, p.Value, w.model.Label(p.Revision))
+	if !p.confirmed {
+		env.Fail(check, "%s", detail)
 	}
-	return name
-}
-
-func (w *world) describePromise(p *promise) string {
-	return fmt.Sprintf("%s=%.20s of %s, which was called left", p.Path, p.Value, w.model.Label(p.Revision))
+	if p.until = 0; w.deferred == nil {
+		w.deferred = &env.Failure{Check: check + "-after-delivery", Detail: detail}
+	}
 }
 
 // isOut reports whether any device that still exists knows a device to be removed or suspended. Such a one is owed nothing.
@@ -129,7 +130,7 @@ func (w *world) checkSuccess(d *device) {
 			w.env.Stats["successes excused by a mailbox that lost its data unnoticed"]++
 			continue
 		}
-		env.Fail(p.check("left-missed"), "a sync succeeds, but %s lacks %s", d.Name, w.describePromise(p))
+		w.breach(p, "left-missed", "a sync succeeds, but "+d.Name+" lacks")
 	}
 }
 

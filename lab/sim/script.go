@@ -57,6 +57,9 @@ func (w *world) run(script string) (result Result) {
 			}
 		}
 	}
+	if w.deferred != nil {
+		panic(w.deferred)
+	}
 	return result
 }
 

@@ -34,6 +34,8 @@ var events = map[string]event{
 	"offer":        {write: (*household).offers, weight: 2},
 	"backlog":      {write: (*household).buildsBacklog, weight: 2},
 	"days":         {write: (*household).idles, weight: 1},
+	"chores":       {write: (*household).doesChores, weight: 1},
+	"strain":       {write: (*household).strainsServers, weight: 1, lasts: true},
 	"outage":       {write: (*household).losesServers, weight: 2, lasts: true},
 	"dark":         {write: (*household).losesMailboxes, weight: 2, lasts: true},
 	"emptied":      {write: (*household).losesMailboxData, weight: 1, lasts: true},
@@ -219,6 +221,10 @@ func (h *household) retires() {
 
 // isRobbed has a thief write and sync before and after his removal, beside an honest device's left edit.
 func (h *household) isRobbed() {
+	if h.robbed { // The model knows of one theft.
+		return
+	}
+	h.robbed = true
 	owner := h.one()
 	thief := h.other(owner)
 	h.here = without(h.here, thief)
@@ -273,9 +279,12 @@ func (h *household) relists() {
 
 func (h *household) takesEdition() {
 	for range pick(h.author, 1, 1, 2) {
-		if h.IntN(4) == 0 {
+		switch h.IntN(8) {
+		case 0, 1:
 			h.try("edition", h.someMailboxes(), pick(h.author, "x4,x5,x6", "x1,x2,x5"))
-		} else {
+		case 2:
+			h.try("churn")
+		default:
 			h.try("edition", h.someMailboxes())
 		}
 		d := h.one()
@@ -318,6 +327,49 @@ func (h *household) idles() {
 	h.leaves(h.one())
 	h.meanwhile()
 	h.try("wait", pick(h.author, "2d", "4d", "4d", "8d"))
+}
+
+// doesChores runs the commands that change records and names in other ways than a plain save.
+func (h *household) doesChores() {
+	d, path, value, file := h.one(), h.fresh("p"), h.fresh("v"), h.fresh("f")
+	h.apart(d, "repeat 1 set", d, path, value, "; attach", d, path, file, "1k")
+	h.try("visit", d)
+	h.meanwhile()
+	for range 1 + h.IntN(3) {
+		switch by := h.one(); h.IntN(7) {
+		case 0:
+			h.runs(by, "repeat 1 open", by, path, "; save", by, "password", h.fresh("v"))
+		case 1:
+			h.runs(by, "rename", by, path, h.fresh("p"))
+		case 2:
+			h.runs(by, "detach", by, path, file)
+		case 3:
+			h.runs(by, "repeat 1 set", by, path, h.fresh("v"), "; choose", by, value)
+		case 4:
+			h.runs(by, "name", by, h.one(), h.fresh("name"))
+		case 5:
+			h.runs(by, pick(h.author, "confirm", "ack"), by)
+		default: // A sync that is killed.
+			for _, line := range []string{"start " + by, "inquire " + by, "wait " + pick(h.author, "50ms", "200ms", "1s"), "stop " + by} {
+				h.try(line)
+			}
+		}
+	}
+}
+
+// strainsServers has a mailbox be full, slow, near its cap or, seldom, dishonest. A device may be slow too.
+func (h *household) strainsServers() {
+	box, d := pick(h.author, h.boxes...), h.one()
+	strains := [][2]string{
+		{"fill " + box, "up " + box}, {"fill mailboxes", "up mailboxes"}, {"fsync " + box + " 4s", "fsync " + box + " 0s"},
+		{"near-cap " + box, "new-month " + box}, {"lag " + d + " 500ms", "lag " + d + " 0s"}, {"udp " + d + " blocked", "udp " + d},
+		{"hide " + box + " " + d + " " + h.one(), "truth " + box},
+	}
+	strain := pick(h.author, strains...)
+	h.try(strain[0])
+	h.leaves(h.one())
+	h.during()
+	h.try(strain[1])
 }
 
 // losesServers has some mailboxes be down, for a while or to the end.

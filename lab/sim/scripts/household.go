@@ -21,6 +21,7 @@ type household struct {
 	afterLeaving func()
 	// locked has devices be unlocked only for a command, and attaching has each edit be an attachment.
 	locked, attaching bool
+	robbed            bool
 	moved             bool // the vault has been left for a new one, which ends the story
 }
 
@@ -122,6 +123,9 @@ func (h *household) end() {
 		for _, i := range h.Perm(len(h.here)) {
 			h.try("visit", h.here[i])
 		}
+	}
+	if h.site == offered { // The vault's only servers may have gone with the device that offered them.
+		h.try("lan all 1")
 	}
 	h.WriteString("kept\n")
 	if !h.moved {
