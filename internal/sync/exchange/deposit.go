@@ -30,7 +30,8 @@ type shelf struct {
 	held map[wire.PartID]int // sizes; nil until the mailbox has said
 	// listed holds the parts that the slot's head offers. A part is listed before any of it is uploaded.
 	listed  map[wire.PartID]bool
-	brought []wire.PartID // by the last check-in
+	brought []wire.Part   // by the check-in that is outstanding
+	lost    int           // bytes that it had taken
 	aged    []wire.PartID // to be sent again
 	bulkRenewal
 	ownHead
@@ -60,6 +61,7 @@ func (b *Mailbox) noteHeld(parts []wire.Extent, foreign bool) {
 		b.held[p.Part] = int(p.Size)
 		b.listed[p.Part] = b.listed[p.Part] || foreign
 	}
+	b.countLosses()
 }
 
 func (b *Mailbox) sealingKey() crypt.Secret {
@@ -102,11 +104,6 @@ func (b *Mailbox) Holds(p *Part) bool { return b.Held(p) == int(p.Size) }
 
 // Lists reports whether the slot's head offers a part.
 func (b *Mailbox) Lists(p *Part) bool { return b.listed[b.partID(p)] }
-
-// Dropped reports whether the mailbox lacks a part that came with the last check-in.
-func (b *Mailbox) Dropped() bool {
-	return slices.ContainsFunc(b.brought, func(id wire.PartID) bool { return b.held[id] == 0 })
-}
 
 // HasParts reports whether this device has left anything here beside its statement.
 func (b *Mailbox) HasParts() bool { return len(b.held) > 0 }
@@ -258,10 +255,8 @@ func (b *Mailbox) CheckIn(w Write) *wire.CheckIn {
 		}
 	}
 	b.keepInherited(request, letter)
-	b.brought = nil
-	for _, p := range request.Upload {
-		b.brought = append(b.brought, p.ID)
-	}
+	b.giveUp(request)
+	b.brought = request.Upload
 	if letter.Offer != nil {
 		letter.PartKey = new([32]byte(b.sealingKey()))
 	}
@@ -319,6 +314,7 @@ func (b *Mailbox) TakeUploaded(u *wire.Uploaded) {
 		if b.held[u.Part] = int(u.Size); u.Limit == 0 {
 			b.memory().DatePart(u.Part, b.x.replica.Now())
 		}
+		b.countLosses()
 	}
 }
 

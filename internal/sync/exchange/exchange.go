@@ -48,6 +48,8 @@ type Exchange struct {
 	paged           paged
 	// deposited holds the latest deposits that were sent to each box. One may arrive after its connection has ended.
 	deposited map[wire.Name][]wire.Mark
+	// taken has the sizes of the parts that each box has said it holds.
+	taken map[wire.Name]map[wire.PartID]int
 	// read has the boxes that have shown all their slots since the last deposit.
 	read map[wire.Name]bool
 }
@@ -62,7 +64,10 @@ type note struct {
 
 // New returns a replica's exchange. Call Begin once the replica has been filled.
 func New(r *replica.Replica, rand io.Reader) *Exchange {
-	return &Exchange{replica: r, rand: rand, notes: map[format.DeviceID]*note{}, names: map[named][]byte{}, deposited: map[wire.Name][]wire.Mark{}, read: map[wire.Name]bool{}}
+	return &Exchange{
+		replica: r, rand: rand, notes: map[format.DeviceID]*note{}, names: map[named][]byte{},
+		deposited: map[wire.Name][]wire.Mark{}, taken: map[wire.Name]map[wire.PartID]int{}, read: map[wire.Name]bool{},
+	}
 }
 
 // Begin takes what the replica holds to be no news.

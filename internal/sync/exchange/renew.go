@@ -45,8 +45,8 @@ func (b *Mailbox) dateOf(p *Part) int64 {
 
 // dateBrought follows the answer to a check-in.
 func (b *Mailbox) dateBrought(sentAt int64) {
-	for _, id := range b.brought {
-		b.memory().DatePart(id, sentAt)
+	for _, part := range b.brought {
+		b.memory().DatePart(part.ID, sentAt)
 	}
 }
 

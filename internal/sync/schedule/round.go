@@ -47,6 +47,9 @@ func (s *Scheduler) Leave() {
 // Refresh starts a new round. With hurry, nothing is put off until the round is over.
 func (s *Scheduler) Refresh(hurry bool) {
 	s.round.newRound, s.round.hurry = true, s.round.hurry || hurry
+	if hurry {
+		s.uploads.ResumeAll()
+	}
 }
 
 func (rd *round) startRound() {

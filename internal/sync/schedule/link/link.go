@@ -7,6 +7,7 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/sync/schedule/clock"
 )
 
 // A device fetches from one source at a time, so that it pays for each missing byte once. Pages and chunks
@@ -59,6 +60,7 @@ type Link struct {
 	Box      *Box          // of an open mailbox
 	MadeWay  bool          // its answer was ended for another's, and none has come since
 	Patience time.Duration // how long its answers may take, after some have taken too long
+	Losses   clock.Retry   // until when it is sent no parts, after it has lost some that it had taken
 	// When a peer's receipt of another incarnation was last looked into, and last showed a loss.
 	RecheckedAt, LossSeenAt time.Duration
 	RecheckedChanges        uint64

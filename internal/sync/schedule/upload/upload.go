@@ -190,13 +190,17 @@ func (up *Uploader) TakeUploaded(l *link.Link, reply *wire.Uploaded, f Facts) {
 // Pause leaves a mailbox alone for a while, since it takes nothing.
 func (up *Uploader) Pause(l *link.Link, f Facts) {
 	b := l.Box
+	b.Pause.BackOff(up.clock.Now, tuning.LiveFor, up.longestPause(f))
+	b.Pause.At, b.Pending = max(b.Pause.At, l.Losses.At), nil
+	up.Stop(l)
+}
+
+func (up *Uploader) longestPause(f Facts) time.Duration {
 	since := f.ChangedAt
 	if up.replica.Acks.LocalOnly() > 0 {
 		since = up.clock.Now // It may be the only way for an edit that no peer holds.
 	}
-	b.Pause.BackOff(up.clock.Now, tuning.LiveFor, up.links.LongestGap(since, tuning.AwayGap))
-	b.Pending = nil
-	up.Stop(l)
+	return up.links.LongestGap(since, tuning.AwayGap)
 }
 
 // Stop ends what was going to a mailbox, so that another can have its turn.
