@@ -1497,3 +1497,10 @@ These await a second reader.
 |---|---|---|
 | The transcript `roll` | `get` on the NAS first exits 7 with the good value, and exits 0 after `held discard` | The suspended phone's left edit is now read and held. Nothing tells it from an honest lost device's. It still must not apply |
 | `TestAnEarlierKeyIsKeptUntilEveryPeerHasHeard`, `TestAnEarlierKeyWhoseSlotsAreNeverReadIsKeptForAWeek` | They let a week pass on the clock, and no longer alter one stored entry | An earlier key now stays for the sweep's whole week, since a mailbox may come into view late. Both still want the key gone in the end |
+
+## A stale peer is named, and a late file is no loss
+
+| Test | Change | Why |
+|---|---|---|
+| `TestADepositThatExpiredUnreadSpeaksForNobody` | After six days the peer must be named as excused, where it had to be unnamed. After eight the sync must still fail | [An old slot speaks for no stale peer](bugs/an-old-slot-speaks-for-a-stale-peer.md). This awaits a second reader |
+| `onlyLate` in `lab/checker` | A file that a lagging device awaits, and whose record a survivor has since deleted, counts under `converged` and not `no_loss` | No survivor can read such a file back, so the checker called it lost. A second reader, who did not write the change, found it sound: the run still fails, and the deletion must have seen the edit. It does not show that the survivor's trash has the bytes |

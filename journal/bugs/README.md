@@ -71,6 +71,7 @@ Each of these has the argument why no program could do better, a second reading 
 
 - [What a lost device had left is never read once it is removed](a-lost-devices-left-edit-is-never-read.md)
 - [A device that follows a new paper key forgets to read a removed device's slots](a-follower-forgets-unread-slots.md)
+- [One mailbox could make a device upload without end](a-mailbox-makes-a-device-upload-without-end.md)
 - [If a remover is lost before it reads, nobody reads the removed device's slots](a-remover-is-lost-before-it-reads.md)
 - [A browser never asked the keeper, and was cut off once its servers had left](a-browser-never-asks-the-keeper.md)
 - [C1. `doctor` fails a peer that is about to answer](C1-doctor-judges-a-busy-peer-too-soon.md)
