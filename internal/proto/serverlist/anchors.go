@@ -2,6 +2,7 @@ package serverlist
 
 import (
 	"errors"
+	"maps"
 	"slices"
 
 	"keystead.example/keystead/internal/proto/wire"
@@ -81,6 +82,20 @@ func (l *List) AnchoredFrom() (serial uint64, anchored bool) {
 		serial, anchored = era.From, true
 	}
 	return serial, anchored
+}
+
+// Recalls reports whether a list gives an earlier edition the anchors that it really had. A publisher that was put back from a backup may not.
+func (l *List) Recalls(earlier *List) bool {
+	groups := func(of *List) map[wire.Key]uint8 {
+		held := map[wire.Key]uint8{}
+		for _, s := range of.Mailboxes {
+			if a := of.Traits(wire.Mailbox, s.Key).Anchor; a.holdsAt(earlier.Serial) {
+				held[s.Key] = a.Group
+			}
+		}
+		return held
+	}
+	return maps.Equal(groups(l), groups(earlier))
 }
 
 // StartAnchor makes a mailbox an anchor from the next edition on. It must then stay on the list for good, retiring once it has gone.

@@ -5,11 +5,7 @@ package core
 // HasReadSlots reports whether the latest round has read enough for the device to retire. It counts the slots of earlier
 // keys too. A peer's answer does not stand in for a mailbox here, as it does for a sync.
 func (c *Core) HasReadSlots() bool {
-	read := c.Scheduler.LastVerdict().Read
-	if c.Scheduler.LeavesInMailboxes() && read.Got == 0 { // A round that is set to use no servers needs none.
-		return false
-	}
-	return read.Enough() && !c.Replica.Places.HasUnreadAbandoned()
+	return (c.Scheduler.LastVerdict().ReadOwnSlots || !c.Scheduler.LeavesInMailboxes()) && !c.Replica.Places.HasUnreadAbandoned()
 }
 
 // MayLeaveSlots reports whether a move to a new vault would leave behind no edit that only the mailboxes have.

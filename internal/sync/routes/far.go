@@ -42,7 +42,7 @@ func (m *Map) AddFar(chance int) Far {
 	first, draw := int(binary.BigEndian.Uint16(lot[:])), int(lot[2])%Surely < chance
 	for i, path := range paths {
 		switch {
-		case m.places[0].isAnchor(slices.Index(m.Routes, Route{path, secret})): // It is written, which a far one on standby is not.
+		case slices.Contains(m.places[0].anchors, slices.Index(m.Routes, Route{path, secret})): // It is written, which a far one on standby is not.
 		case len(f.known) < farAtOnce && inUse(r, path):
 			f.known = append(f.known, m.addMailbox(Route{path, secret}))
 		case draw && (i+first)%len(paths) < farAtOnce:

@@ -11,6 +11,7 @@ import (
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/servers"
 )
 
 // drawn returns the map of one place from a picture: relays, a space, and mailboxes, by rank.
@@ -92,7 +93,8 @@ func TestWhatFailuresAddUpTo(t *testing.T) {
 }
 
 func TestAPeerIsFoundAtAnyRankThatItUses(t *testing.T) {
-	m, _ := drawn(" ............")
+	six, anyPeer := []int{1, 2, 3, 4, 5, 6}, func(*replica.Peer) bool { return true }
+	m := &Map{sites: []Site{{Site: servers.Site{Joins: anyPeer}, Mailboxes: six, six: six, outer: []int{7, 8, 9, 10, 11, 12}}}}
 	for _, c := range []struct {
 		slot  int
 		depth uint8

@@ -8,6 +8,7 @@ import (
 	"keystead.example/keystead/internal/sync/schedule/link"
 	"keystead.example/keystead/internal/sync/schedule/tuning"
 	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/servers"
 )
 
 // A request to retire may have come back with a restored disk, whose slots have its cancelling and later edits. Nobody reads
@@ -56,8 +57,8 @@ func (s *Scheduler) hasReadLeaver(p *replica.Peer, since time.Duration) bool {
 		return l.Box != nil && l.Box.Offer(p) != nil && !s.replica.Graph().HoldsAll(l.Box.Offer(p).Stated.Frontier())
 	}
 	q, got := Inquiry{s: s, began: since}, 0
-	for _, place := range s.atlas.PlacesOf(p) {
-		read := q.place(place, p).Reads()
+	for _, site := range s.atlas.SitesOf(p) {
+		read := q.place(site, p).Reads()
 		if got += read.Got; !read.Enough() {
 			return false
 		}
@@ -67,9 +68,5 @@ func (s *Scheduler) hasReadLeaver(p *replica.Peer, since time.Duration) bool {
 
 // LeavesInMailboxes reports whether an edit can count as left in this vault's mailboxes, even if this device is set to use none.
 func (s *Scheduler) LeavesInMailboxes() bool {
-	counted := s.replica.Editions.Servers()
-	if counted == nil { // Beside a list, nothing counts as left in the owner's own mailboxes.
-		counted = s.replica.Places.AllServers()
-	}
-	return counted != nil && len(counted.Mailboxes) > 0
+	return slices.ContainsFunc(s.replica.Places.Sites(), func(s servers.Site) bool { return s.Present && len(s.List.Mailboxes) > 0 })
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"keystead.example/keystead/internal/sync/routes"
+	"keystead.example/keystead/internal/sync/schedule/tuning"
 	"keystead.example/keystead/internal/sync/tally"
 )
 
@@ -12,10 +14,19 @@ func (s *Scheduler) Stranded() bool {
 	if s.atlas == nil || !s.online {
 		return false
 	}
-	failing := func(route int) bool { return s.dials.routed[route].Failing }
-	anchors := s.atlas.CountedHere().Anchors
-	working := slices.DeleteFunc(slices.Clone(anchors), failing)
-	return s.dials.cutOff != 0 || len(working) < tally.ToRead(len(anchors)) || s.atlas.Working(failing) < tally.ToRead(len(s.atlas.Current()))
+	// A server that hangs fails its dial only after the sync that needs it has ended.
+	overdue := s.round.inquiries > 0 && s.clock.Passed(s.round.inquiredAt+max(tuning.LiveFor, 2*s.links.Patience())) && !s.links.Slow()
+	failing := func(route int) bool {
+		l := s.dials.routed[route]
+		return l.Failing || overdue && l.Wanted && !l.Welcomed && l.Since <= s.round.inquiredAt+tuning.HedgeAfter
+	}
+	short := func(site routes.Site) bool {
+		counted := slices.DeleteFunc(slices.Clone(site.Mailboxes), func(route int) bool { return !site.Counts(route) })
+		works := func(routes []int) int { return len(slices.DeleteFunc(slices.Clone(routes), failing)) }
+		enough := works(counted) >= max(tally.ToRead(len(counted)), tally.ToWrite(len(counted))) && works(site.Six()) >= tally.ToRead(len(site.Six()))
+		return !site.Ended && !site.Own && !enough
+	}
+	return s.dials.cutOff != 0 || len(s.atlas.Sites(short)) > 0
 }
 
 // InquiredAt returns when the latest inquiry began, or zero if none is under way.

@@ -44,6 +44,7 @@ func (ls *Listener) Observe(m *mail.Mail, s *format.SignedStatement) {
 	ls.alarms.rememberBranch(p)
 	ls.contact.noteOvertaken(p, p.Stated)
 	otherGaps := !sameGaps(p.Stated, s)
+	ls.editions.NoteStated(p)
 	p.SetStated(s, frontier, incomplete)
 	ls.peers.NoteArrival(p)
 	if otherGaps {

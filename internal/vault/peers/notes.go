@@ -65,6 +65,7 @@ func (p *Peer) NoteDeposit() { p.Deposited = true }
 // Each of these changes the fields of its name, which have the comments.
 
 func (p *Peer) SetRelease(name string)             { p.Release = name }
+func (p *Peer) SetKnownEdition(n uint64)           { p.KnownEdition = n }
 func (p *Peer) SetHandovers(n uint8)               { p.Handovers = n }
 func (p *Peer) SetOutsiders(said format.Outsiders) { p.Outsiders = said }
 func (p *Peer) SetAsks(asks bool)                  { p.Asks = asks }

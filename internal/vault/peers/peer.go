@@ -110,6 +110,8 @@ type Kept struct {
 	Release string `cbor:"70,keyasint,omitempty"`
 	// Handovers is as in its latest letter.
 	Handovers uint8 `cbor:"77,keyasint,omitempty"`
+	// KnownEdition is the last edition of the server list that it had stated before its latest statement, and that was known here.
+	KnownEdition uint64 `cbor:"78,keyasint,omitempty"`
 
 	Statement []byte `cbor:"1,keyasint,omitempty"`
 	// Arrived is when that statement came, or else when the peer became known.

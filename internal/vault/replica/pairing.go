@@ -63,7 +63,9 @@ func (r *Replica) Join(d *crypt.Device, wrapped crypt.Wrapped, hint format.Vault
 	r.adoptIdentity(d, wrapped)
 	r.eraser.Confirm(trust.HashesOfAll(r.trust.Roster().Of(format.Remove))...)
 	if list, err := serverlist.Unpack(w.Edition); err == nil {
-		_ = r.TakeEdition(list) // It may be the pinned one itself.
+		if r.TakeEdition(list) == nil { // It may be the pinned one itself.
+			r.editions.NoteWelcomed()
+		}
 	}
 	return r.tx.Err()
 }

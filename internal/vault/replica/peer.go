@@ -32,6 +32,7 @@ func (r *Replica) listPeers() {
 	if len(all) == 0 && len(r.peers.All()) > 0 {
 		r.rollback.LoseLastPeer()
 	}
+	r.places.NoteDepartures(all)
 	r.peers.Replace(all)
 	maps.DeleteFunc(r.state.Peers, func(id format.DeviceID, _ *peers.Kept) bool { return r.peers.Get(id) == nil })
 	r.cfg.Observer.RosterChanged(admitted)

@@ -18,11 +18,13 @@ type Setback struct {
 	Counter uint64 `cbor:"1,keyasint"`
 	// Had holds the highest counter of each slot in the receipts that the mailbox fell short of.
 	Had map[wire.SlotID]uint64 `cbor:"2,keyasint"`
+	// At is when it was noticed. Earlier releases did not say.
+	At int64 `cbor:"3,keyasint,omitempty"`
 }
 
 // NoteSetback follows an answer that lacks something of an earlier receipt. A peer's receipt can come again
 // and again, so one that tells of nothing more is no new setback.
-func (b *Box) NoteSetback(earlier *wire.Receipt, nextCounter uint64) {
+func (b *Box) NoteSetback(earlier *wire.Receipt, nextCounter uint64, now int64) {
 	if b.Setback == nil || b.Setback.Had == nil {
 		b.Setback = &Setback{Had: map[wire.SlotID]uint64{}}
 	}
@@ -31,7 +33,7 @@ func (b *Box) NoteSetback(earlier *wire.Receipt, nextCounter uint64) {
 		if mark.Counter <= had {
 			continue
 		}
-		if b.Setback.Counter = nextCounter; listed || len(b.Setback.Had) < maxSetbackSlots {
+		if b.Setback.Counter, b.Setback.At = nextCounter, now; listed || len(b.Setback.Had) < maxSetbackSlots {
 			b.Setback.Had[mark.Slot] = mark.Counter
 		}
 	}
@@ -43,6 +45,12 @@ func (b *Box) MayHaveLost(p *peers.Peer) bool {
 		return b.Owners[mark.Slot] == p.ID && mark.Counter > b.Setback.Had[mark.Slot]
 	}
 	return b.Setback != nil && p.Echoed < b.Setback.Counter && !slices.ContainsFunc(b.Receipt.Marks, rewritten)
+}
+
+// WentBackSince reports whether a mailbox may have lost a deposit that it would otherwise still have had at some time of day.
+func (bx *Boxes) WentBackSince(name wire.Name, wall int64) bool {
+	b := bx.state.Boxes[name]
+	return b != nil && b.Setback != nil && (b.Setback.At == 0 || b.Setback.At > wall-wire.Retention.Milliseconds())
 }
 
 // NoteExpired follows a peer's slot that has come without its head. The counter is that of the statement which it held.

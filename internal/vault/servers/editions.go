@@ -21,10 +21,11 @@ import (
 
 // Editions is one device's editions. It puts each change into the store's transaction.
 type Editions struct {
-	local *local.Store
-	trust *trust.Acts
-	peers *peers.List
-	age   func() int64
+	local  *local.Store
+	trust  *trust.Acts
+	peers  *peers.List
+	age    func() int64
+	visits *StoredVisits
 
 	current *Series
 	roster  *membership.Roster // that current was last checked against
@@ -61,11 +62,14 @@ type Series struct {
 	refused, asked []format.Hash
 }
 
+// Edition is one of a series.
 type Edition struct {
 	Packed []byte `cbor:"1,keyasint"`
 	Left   int64  `cbor:"2,keyasint,omitempty"` // the store's age when the next one came
+	// Unused marks the pinned edition on a device whose welcome had a later one. No peer has heard this device state it.
+	Unused bool `cbor:"3,keyasint,omitempty"`
 
-	List *serverlist.List
+	List *serverlist.List `cbor:"-"`
 }
 
 // Current returns the editions of the list that the owner has pinned. Kept is empty if there is none.
@@ -89,7 +93,9 @@ func (el *Editions) loadEditions(act format.Hash, pinned *serverlist.List) *Seri
 	e := el.For(act, pinned, known)
 	for _, other := range known {
 		statedBy := func(p *peers.Peer) bool { a := el.StatedList(p); return a != nil && a.Hash == other.Act }
-		if other.Act != act && len(other.Kept) > 1 && (len(e.Former) < formerKept || el.peers.Any(statedBy)) {
+		// With anchors, a series may have only its last edition left. That is not the pinned one, so the act does not give it back.
+		followed := len(other.Kept) > 0 && other.Kept[0].Packed != nil
+		if other.Act != act && followed && (len(e.Former) < formerKept || el.peers.Any(statedBy)) {
 			e.Former = append(e.Former, &Series{Act: other.Act, Kept: other.Kept})
 		}
 	}
@@ -182,22 +188,17 @@ func (el *Editions) Follow(list *serverlist.List) error {
 	e := el.current
 	e.Kept[len(e.Kept)-1].Left = el.age()
 	e.Kept = append(e.Kept, Edition{Packed: list.Pack(), List: list})
-	// Each is read at every start. Where all peers count anchors, an earlier one only helps to find a backlog, so fewer will do.
-	from, anchored := list.AnchoredFrom()
-	anchored = anchored && !el.peers.Any(func(p *peers.Peer) bool { return list.SerialOf(p.Stated.Edition) < from })
-	var kept []Edition
-	for i, k := range e.Kept {
-		needed := e.recent(i) || el.peers.Any(func(p *peers.Peer) bool { return e.statedBy(p) == i })
-		if anchored {
-			needed = k.List == list || el.peers.Any(func(p *peers.Peer) bool { return e.index(p) == i })
-		}
-		if needed {
-			kept = append(kept, k)
-		}
-	}
-	e.Kept = kept
+	e.Kept = el.needed(e)
 	el.Save()
 	return nil
+}
+
+// NoteWelcomed says that the edition in use came with this device's welcome.
+func (el *Editions) NoteWelcomed() {
+	if e := el.Current(); len(e.Kept) > 1 {
+		e.Kept[0].Unused = true
+		el.Save()
+	}
 }
 
 // Handovers counts the publisher's keys before the one that signed the edition in use.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/trust"
@@ -75,15 +76,53 @@ func (el *Editions) MayBeOn(p *peers.Peer, e *Series, i int) bool {
 // LeftAt returns the time of day at which an edition gave way to the next.
 func (el *Editions) LeftAt(e Edition) int64 { return el.local.Wall - (el.age() - e.Left) }
 
-// statedBy returns the index of the edition that a peer last stated. Serials give no order, as a new key may start
-// lower. So one that is not kept counts as the oldest, which the two are the likeliest to have had in common.
+// needed returns the editions of a series that a peer may be on, or a removed device may have been. Each is read at every start.
+func (el *Editions) needed(e *Series) (kept []Edition) {
+	latest, departed := e.latest(), el.departures()
+	from, anchored := latest.AnchoredFrom()
+	anchored = anchored && !el.peers.Any(func(p *peers.Peer) bool { return latest.SerialOf(p.Stated.Edition) < from })
+	for i, k := range e.Kept {
+		needed := e.recent(i) || el.peers.Any(func(p *peers.Peer) bool { return e.statedBy(p) == i })
+		if anchored { // The latest edition says where each earlier one meets it, so those only help to find a backlog, and fewer will do.
+			forgotten := e.recent(i) && !latest.Recalls(k.List)
+			needed = k.List == latest || el.peers.Any(func(p *peers.Peer) bool { return e.index(p) == i || forgotten && e.statedBy(p) <= i })
+		}
+		if needed || slices.ContainsFunc(departed, func(d Departure) bool { return d.mayHaveUsed(e.Act, k.List.Serial, k.List.Serial) }) {
+			kept = append(kept, k)
+		}
+	}
+	return kept
+}
+
+// NoteStated comes before a peer's statement gives way to the next, which may name an edition that is unknown here.
+func (el *Editions) NoteStated(p *peers.Peer) {
+	if el.Serial() == 0 || p.Stated.Edition == p.KnownEdition {
+		return
+	}
+	_, anchored := el.Servers().AnchoredFrom()
+	if el.current.index(p) >= 0 || anchored && p.Stated.Edition < el.Serial() {
+		p.SetKnownEdition(p.Stated.Edition)
+	}
+}
+
+// statedBy returns the index of the edition that a peer last stated. If that is not kept, the two meet on the last
+// that both have had: the one that the peer stated before, or else the oldest that this device has used.
+// Serials give no order, as a new key may start lower.
 func (e *Series) statedBy(p *peers.Peer) int {
-	i := max(e.index(p), 0)
+	i := e.index(p)
 	if i == len(e.Kept)-1 && handoversOf(e.Kept[i].List) != p.Handovers {
 		return 0 // It may be on an earlier key's, which this device skipped.
 	}
-	return i
+	if i < 0 {
+		i = slices.IndexFunc(e.Kept, func(k Edition) bool { return k.List.Edition() == p.KnownEdition })
+	}
+	if i < 0 {
+		i = slices.IndexFunc(e.Kept, func(k Edition) bool { return !k.Unused })
+	}
+	return max(i, 0)
 }
+
+func (e *Series) latest() *serverlist.List { return e.Kept[len(e.Kept)-1].List }
 
 // index finds the edition that a peer has stated. Two keys may have used one serial, and a peer that
 // does not say which is taken to lag. That costs only connections.

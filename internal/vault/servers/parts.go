@@ -26,7 +26,7 @@ func New(
 	visits *StoredVisits, boxes *StoredBoxes, unread *StoredUnread, local *local.Store, findings *findings.List, trust *trust.Acts,
 	peers *peers.List, gate *mail.Gate, age func() int64, observer Observer,
 ) *Parts {
-	p := &Parts{Editions: &Editions{local: local, trust: trust, peers: peers, age: age}}
+	p := &Parts{Editions: &Editions{local: local, trust: trust, peers: peers, age: age, visits: visits}}
 	p.Places = &Places{state: visits, local: local, findings: findings, trust: trust, peers: peers, editions: p.Editions, age: age, observer: observer}
 	p.Boxes = &Boxes{state: boxes, local: local, peers: peers, observer: observer, tx: local.Tx}
 	p.Unread = &Unread{

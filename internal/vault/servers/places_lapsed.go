@@ -52,9 +52,6 @@ func (pl *Places) HasLapsedOffer() bool {
 
 // lastResorts returns the lapsed offers that may be all that this device or a peer has.
 func (pl *Places) lastResorts(inForce []Own) (ended []EndedOwn) {
-	if len(pl.trust.Roster().Of(format.Serve)) == 0 {
-		return nil
-	}
 	var others []*format.Revision
 	for _, own := range inForce {
 		others = append(others, own.Act)
@@ -73,7 +70,7 @@ func (pl *Places) lastResorts(inForce []Own) (ended []EndedOwn) {
 			}
 			hasNoOther := func(p *peers.Peer) bool { return !pl.confirmedAny(p, ends) }
 			if slices.ContainsFunc(pl.peers.All(), hasNoOther) {
-				ended = append(ended, EndedOwn{l.Own, func(p *peers.Peer) bool {
+				ended = append(ended, EndedOwn{Own: l.Own, lapsed: true, MayUse: func(p *peers.Peer) bool {
 					return len(ends) == 0 || pl.peers.Confirmed(p, l.Act) && hasNoOther(p)
 				}})
 			}

@@ -6,7 +6,6 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/serverlist"
-	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/peers"
 )
 
@@ -20,23 +19,19 @@ type EarlierList struct {
 	Replaced *format.Revision
 	// Visited says that it is worth a look now and then, for a device that was restored to its time.
 	Visited bool
-	// MayUse reports whether a peer may still be on it.
-	MayUse func(*peers.Peer) bool
+	// MayUse reports whether it is worth connections for a peer. ahead reports whether one has told of edits that have not come.
+	MayUse func(p *peers.Peer, ahead func(*peers.Peer) bool) bool
 	// Stated reports whether Replaced is the act that a peer has last confirmed. Only a replaced list's last edition has it.
 	Stated func(*peers.Peer) bool
-	// Since returns the earliest serial of its list that a peer may be on. Anchored reports whether this is not the latest
-	// edition, and all since that serial have had anchors.
-	Since    func(*peers.Peer) uint64
-	Anchored func(*peers.Peer) bool
+	// Since returns the earliest serial of its list that a peer may be on.
+	Since func(*peers.Peer) uint64
+	// Retired says that a later edition of its list is known.
+	Retired bool
 
-	// leftAt is when its successor was set or came. If that is an act, leftPos is its position in this device's log.
-	leftAt  int64
-	leftPos uint64
-}
-
-// MayHold reports whether it may have been in use late enough to have a deposit of some earlier keys.
-func (l EarlierList) MayHold(a *Abandoned) bool {
-	return l.leftPos > a.Pos || l.leftAt > a.At-wire.Retention.Milliseconds()
+	act *format.Revision
+	// joins is as in Site. keepsAnchors says that no later edition tells which anchors it had.
+	joins        func(*peers.Peer) bool
+	keepsAnchors bool
 }
 
 // EarlierLists returns the lists on which a peer may be. They hold until the roster
@@ -53,11 +48,14 @@ func (pl *Places) EarlierLists() (earlier []EarlierList, outdated func() bool) {
 		since := earliestSerial(cmp.Or(replaced, inForce[0]), latest, stated)
 		from, anchored := latest.AnchoredFrom()
 		for i, edition := range e.Kept[:count] {
-			mayUse := func(p *peers.Peer) bool { return mayFollow(p) && pl.editions.MayBeOn(p, e, i) }
-			list := EarlierList{List: edition.List, Replaced: replaced, MayUse: mayUse, Since: since}
-			list.Anchored = func(p *peers.Peer) bool { return anchored && edition.List != latest && since(p) >= from }
-			if i < len(e.Kept)-1 && (replaced == nil || pl.trust.Roster().Counts(replaced)) {
-				list.leftAt = pl.editions.LeftAt(edition)
+			list := EarlierList{List: withLaterAddresses(edition.List, pl.editions.Servers()), Replaced: replaced, Since: since, Retired: edition.List != latest}
+			list.act, list.keepsAnchors = cmp.Or(replaced, inForce[0]), !list.Retired || !latest.Recalls(edition.List)
+			mayBeOn := func(p *peers.Peer) bool { return mayFollow(p) && pl.editions.MayBeOn(p, e, i) }
+			list.joins = func(p *peers.Peer) bool { return mayBeOn(p) && (list.keepsAnchors || !anchored || since(p) < from) }
+			list.MayUse = func(p *peers.Peer, ahead func(*peers.Peer) bool) bool {
+				// The anchors tell of a peer's edits, but a backlog lies only in the usual mailboxes of its own edition.
+				// A newcomer also looks for a peer that it has not heard on the one edition that it knows besides its own.
+				return list.joins(p) || mayBeOn(p) && ahead(p) || edition.Unused && !anchored && p.Stated.Counter == 0 && mayFollow(p)
 			}
 			earlier = append(earlier, list)
 		}
@@ -65,8 +63,7 @@ func (pl *Places) EarlierLists() (earlier []EarlierList, outdated func() bool) {
 	current := pl.editions.Current()
 	add(current, len(current.Kept)-1, nil, func(*peers.Peer) bool { return true })
 	leftOut := map[*format.Revision]bool{}
-	successors := acts[slices.Index(acts, inForce[0]):]
-	acts = successors[1:]
+	acts = acts[slices.Index(acts, inForce[0])+1:]
 	turn := pl.visitTurn(len(acts))
 	voided := slices.DeleteFunc(pl.trust.Roster().Of(format.Servers), pl.trust.Roster().Counts)
 	rivals := pl.trust.Roster().Heads(format.Servers, pl.trust.Roster().Counts)
@@ -89,9 +86,6 @@ func (pl *Places) EarlierLists() (earlier []EarlierList, outdated func() bool) {
 			})
 			last := &earlier[len(earlier)-1]
 			last.Visited, last.Stated = visited, func(p *peers.Peer) bool { return stated(p) == act }
-			if !void {
-				last.leftAt, last.leftPos = successors[i].Time, pl.trust.Get(successors[i].Hash).Pos
-			}
 		}
 	}
 	return earlier, func() bool {
@@ -111,14 +105,12 @@ func earliestSerial(act *format.Revision, list *serverlist.List, stated func(*pe
 		if stated(p) != act {
 			return act.Op.Generation
 		}
+		// Until this device has a peer's later edition, it cannot tell whether that recalls the anchors of its own.
+		if p.Stated.Edition > list.Edition() && p.KnownEdition != 0 {
+			return max(act.Op.Generation, list.SerialOf(p.KnownEdition))
+		}
 		return max(act.Op.Generation, list.SerialOf(p.Stated.Edition))
 	}
-}
-
-// KnowsList reports whether a peer has confirmed the act that set the list in force, of which there must be one.
-func (pl *Places) KnowsList(p *peers.Peer) bool {
-	acts, _ := pl.trust.PinnedLists(1)
-	return pl.peers.Confirmed(p, acts[0])
 }
 
 // HasChangedServers reports whether there is an earlier list on which a peer could be.

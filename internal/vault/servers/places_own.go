@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
@@ -73,29 +74,75 @@ type EndedOwn struct {
 	Own
 	// MayUse reports whether a peer has yet to hear that. It may know no other server.
 	MayUse func(*peers.Peer) bool
+	// Secrets are those under which it is used. A removed device's server must not see the vault's new place.
+	Secrets []crypt.Secret
+
+	lapsed bool
 }
 
 // EndedOwnServers returns those that some peer may still use.
-func (pl *Places) EndedOwnServers() (ended []EndedOwn) {
-	roster, inForce := pl.trust.Roster(), pl.OwnServers()
+func (pl *Places) EndedOwnServers() []EndedOwn {
+	if len(pl.trust.Roster().Of(format.Serve)) == 0 {
+		return nil
+	}
+	inForce := pl.OwnServers()
+	ended := slices.Concat(pl.statedOffers(), pl.skippedOffers(inForce), pl.lastResorts(inForce))
+	for i, e := range ended {
+		ended[i].List, ended[i].Secrets = withLaterAddresses(e.List, pl.AllServers()), []crypt.Secret{pl.secret}
+		if pl.trust.Roster().Get(e.Act.Author).Paired() {
+			ended[i].Secrets = pl.presentAndHome()
+		}
+	}
+	return ended
+}
+
+// endsOf returns the acts by which an offer is no longer in force.
+func (pl *Places) endsOf(act *format.Revision) []*format.Revision {
+	roster := pl.trust.Roster()
+	later := slices.DeleteFunc(roster.Of(format.Serve), func(a *format.Revision) bool { return a.Author != act.Author || a.Ref().Compare(act.Ref()) <= 0 })
+	if signer := roster.Get(act.Author); signer != nil && !signer.Paired() {
+		return append(later, roster.Against(signer)...)
+	}
+	return later
+}
+
+// statedOffers returns the ended offers that are the last which some peer has confirmed.
+func (pl *Places) statedOffers() (ended []EndedOwn) {
 	for _, p := range pl.peers.All() {
 		for _, act := range pl.latestOffers(func(a *format.Revision) bool { return pl.peers.Confirmed(p, a) }) {
-			signer := roster.Get(act.Author)
-			if signer == nil || slices.ContainsFunc(inForce, func(o Own) bool { return o.Act == act }) || slices.ContainsFunc(ended, func(e EndedOwn) bool { return e.Act == act }) {
+			if pl.trust.Roster().Get(act.Author) == nil || slices.ContainsFunc(ended, func(e EndedOwn) bool { return e.Act == act }) {
 				continue
 			}
-			later := slices.DeleteFunc(roster.Of(format.Serve), func(a *format.Revision) bool { return a.Author != act.Author || a.Ref().Compare(act.Ref()) <= 0 })
-			ends := slices.Concat(later, roster.Against(signer))
+			ends := pl.endsOf(act)
 			mayUse := func(p *peers.Peer) bool { return pl.peers.Confirmed(p, act) && !pl.confirmedAny(p, ends) }
-			if len(ends) == 0 || !mayUse(p) {
-				continue
-			}
-			if own, ok := ownOf(act); ok {
-				ended = append(ended, EndedOwn{own, mayUse})
+			if own, ok := ownOf(act); ok && len(ends) > 0 && mayUse(p) {
+				ended = append(ended, EndedOwn{Own: own, MayUse: mayUse})
 			}
 		}
 	}
-	return append(ended, pl.lastResorts(inForce)...)
+	return ended
+}
+
+// skippedOffers returns the latest few of the ended offers that a peer with no list may have taken since its last statement.
+// One that only gave another address to the mailboxes of an offer in force is the same site.
+func (pl *Places) skippedOffers(inForce []Own) (ended []EndedOwn) {
+	roster, needs := pl.trust.Roster(), pl.needsOwnServers(pl.statedLists())
+	offers := roster.Of(format.Serve)
+	for _, act := range pl.trust.LatestFirst(slices.DeleteFunc(slices.Clone(offers), func(a *format.Revision) bool { return !roster.Counts(a) })) {
+		mayUse := func(p *peers.Peer) bool { return needs(p) && pl.confirmedAny(p, offers) }
+		if len(ended) == RecentLists || !pl.peers.Any(func(p *peers.Peer) bool { return !pl.peers.Confirmed(p, act) && mayUse(p) }) {
+			continue
+		}
+		own, ok := ownOf(act)
+		if ends := pl.endsOf(act); ok && len(ends) > 0 && len(own.Mailboxes) > 0 && !slices.ContainsFunc(inForce, own.hasMailboxesOf) {
+			ended = append(ended, EndedOwn{Own: own, MayUse: func(p *peers.Peer) bool { return mayUse(p) && !pl.confirmedAny(p, ends) }})
+		}
+	}
+	return ended
+}
+
+func (o Own) hasMailboxesOf(other Own) bool {
+	return slices.EqualFunc(o.Mailboxes, other.Mailboxes, func(a, b wire.Server) bool { return a.Key == b.Key })
 }
 
 // AllServers returns the list in use together with the owner's own servers, or nil if there is none of either.

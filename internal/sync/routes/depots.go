@@ -7,56 +7,7 @@ import (
 	"keystead.example/keystead/internal/vault/replica"
 )
 
-// This file says where peers that are away leave their news.
-
-// joins reports whether a peer's news may be at a place, or the peer may look there for this device's. That is so where
-// its latest statement allows, and at home: either may have moved on, by a removal of which the other has not heard.
-func (p *place) joins(peer *replica.Peer) bool {
-	return (p.mayBeHere == nil || p.lasting || !p.extra && p.mayBeHere(peer)) && (p.counts == nil || p.counts(peer))
-}
-
-// Current returns the first six mailboxes of the current place.
-func (m *Map) Current() []int {
-	if len(m.places) == 0 {
-		return nil
-	}
-	return m.places[0].inner()
-}
-
-// PlacesOf returns what counts in each place that joins this device and a peer, for each era in which that may be.
-func (m *Map) PlacesOf(peer *replica.Peer) (places []Counted) {
-	for _, p := range m.places {
-		if p.joins(peer) {
-			for _, e := range p.erasOf(peer) {
-				places = append(places, p.counted(e.anchors))
-			}
-		}
-	}
-	return places
-}
-
-// KeptUpBy returns the mailboxes in which a peer keeps its slot up to date. One in an outer mailbox
-// may be left from a visit of days ago, unless the peer's latest statement says that it has to go that far.
-func (m *Map) KeptUpBy(peer *replica.Peer) (routes []int) {
-	for _, p := range m.places {
-		if p.joins(peer) && ParseReach(peer.Stated.Reach).Mailboxes > mailboxDepth {
-			routes = append(routes, p.mailboxes...)
-		} else if p.joins(peer) {
-			routes = append(routes, p.inner()...)
-		} else {
-			continue
-		}
-		for _, e := range p.erasOf(peer) {
-			routes = withOthers(routes, e.anchors)
-		}
-	}
-	return routes
-}
-
-// OnEarlierList reports whether a peer was last on a list which the owner has since replaced.
-func (m *Map) OnEarlierList(peer *replica.Peer) bool {
-	return slices.ContainsFunc(m.places, func(p *place) bool { return p.stated != nil && p.stated(peer) && p.mayBeHere(peer) })
-}
+// This file says for which mailboxes a round is patient. A sync waits on for those of the sites that it needs.
 
 // Depots returns sets of mailboxes, each of which may have news that is in no other. That is so for the usual ones of
 // each place where a peer is expected, since only they get large deposits.

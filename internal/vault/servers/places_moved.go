@@ -1,4 +1,4 @@
-package routes
+package servers
 
 import (
 	"slices"
@@ -11,6 +11,9 @@ import (
 // withLaterAddresses returns an earlier list in which each mailbox also has the addresses that the list in force gives its key.
 // One that has moved still has the deposits of a peer that has not heard so. The earlier addresses stay, in case the later are wrong.
 func withLaterAddresses(earlier, inForce *serverlist.List) *serverlist.List {
+	if inForce == nil {
+		return earlier
+	}
 	later := make(map[wire.Key]wire.Server, len(inForce.Mailboxes))
 	for _, s := range inForce.Mailboxes {
 		later[s.Key] = s
