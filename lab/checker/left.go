@@ -55,7 +55,8 @@ func (v *vault) wasLeft(e *edit) bool {
 		}
 	}
 	awaited := func(m *member) bool {
-		return m != author && v.settled(m) && m.ready+promise <= made && v.backlog(m, left) <= carried && m.active.touches(left, v.end)
+		return m != author && v.settled(m) && m.ready+promise <= made && v.got(m, e.rev) == never &&
+			v.backlog(m, left) <= carried && m.active.touches(left, v.end)
 	}
 	return boxes > 0 && reached == boxes && !v.blindBy(v.end) && slices.ContainsFunc(v.members, awaited)
 }

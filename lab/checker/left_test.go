@@ -31,6 +31,20 @@ func TestALeftEditOutlastsItsAuthor(t *testing.T) {
 			s.wait(sec)
 			s.lab(mailbox, &record.Healed{Kind: kind})
 		}},
+		{"a survivor has never had it", says, func(s *story, bad bool) {
+			s.c.online(false)
+			s.a.put()
+			s.b.hear(s.a)
+			if !bad { // All have confirmed it, so it is left no longer.
+				s.c.hear(s.a)
+			}
+			s.wait(31 * sec)
+			s.a.wipe()
+			s.b.wipe()
+			s.c.restart(&record.Fault{Kind: record.Restore}, 0)
+			s.c.flag(restored, s.c)
+			s.c.online(true)
+		}},
 		{"it is not held", says, func(s *story, bad bool) {
 			r := lose(s, 31*sec)
 			s.doctor(func(f *record.Final) {

@@ -95,6 +95,11 @@ func (l *line) edition() error {
 			next.Mailboxes = append(next.Mailboxes, s.entry)
 		}
 	}
+	for _, s := range named { // They outweigh the anchors, which are then none of the vault's six, as on a long list.
+		traits := next.Traits(wire.Mailbox, s.entry.Key)
+		traits.Weight = 60000
+		next.SetTraits(wire.Mailbox, s.entry.Key, traits)
+	}
 	for i, s := range anchors {
 		if isAnchor(s.entry) {
 			continue

@@ -10,8 +10,6 @@ import (
 type event struct {
 	write  func(*household)
 	weight int
-	// lasts says that it is a state of things, so that the next event always comes during it.
-	lasts bool
 }
 
 var events = map[string]event{
@@ -35,13 +33,13 @@ var events = map[string]event{
 	"backlog":      {write: (*household).buildsBacklog, weight: 2},
 	"days":         {write: (*household).idles, weight: 1},
 	"chores":       {write: (*household).doesChores, weight: 1},
-	"strain":       {write: (*household).strainsServers, weight: 1, lasts: true},
-	"outage":       {write: (*household).losesServers, weight: 2, lasts: true},
-	"dark":         {write: (*household).losesMailboxes, weight: 2, lasts: true},
-	"emptied":      {write: (*household).losesMailboxData, weight: 1, lasts: true},
-	"lock":         {write: (*household).staysLocked, weight: 1, lasts: true},
-	"tight-disk":   {write: (*household).lacksRoom, weight: 1, lasts: true},
-	"slow-link":    {write: (*household).hasSlowLink, weight: 1, lasts: true},
+	"strain":       {write: (*household).strainsServers, weight: 1},
+	"outage":       {write: (*household).losesServers, weight: 2},
+	"dark":         {write: (*household).losesMailboxes, weight: 2},
+	"emptied":      {write: (*household).losesMailboxData, weight: 1},
+	"lock":         {write: (*household).staysLocked, weight: 1},
+	"tight-disk":   {write: (*household).lacksRoom, weight: 1},
+	"slow-link":    {write: (*household).hasSlowLink, weight: 1},
 }
 
 // Events returns the names that Left takes.
@@ -55,7 +53,7 @@ func (h *household) loses() {
 	h.leaves(d)
 	h.lose(d)
 	if h.meanwhile(); h.IntN(4) > 0 {
-		h.removes(h.one())
+		h.removes(h.remover())
 	}
 }
 
@@ -80,13 +78,17 @@ func (h *household) losesTwo() {
 	d := h.one()
 	o := h.other(d)
 	h.leaves(d)
-	h.meets(d, o)
-	h.try("visit", d)
+	if h.IntN(2) == 0 {
+		h.meets(d, o)
+	} else {
+		h.visit(o)
+	}
+	h.visit(d)
 	h.meanwhile()
 	h.leaves(o)
 	h.lose(d)
 	h.lose(o)
-	h.removes(h.one())
+	h.removes(h.remover())
 }
 
 // rescues recovers from a backup file, after losing its writer or all devices.
@@ -105,7 +107,7 @@ func (h *household) rescues() {
 	h.here = append(slices.DeleteFunc(slices.Clone(h.here), func(d string) bool { return slices.Contains(lost, d) }), n)
 	h.try("rescue", writer, n, others, "file")
 	if h.try("stop", n); h.IntN(3) > 0 {
-		h.try("visit", n)
+		h.visit(n)
 	}
 }
 
@@ -117,12 +119,13 @@ func (h *household) restores(what string) {
 	}
 	h.leaves(d)
 	if h.meanwhile(); h.IntN(6) == 0 {
-		h.try("visit", h.one())
-		h.try("visit", d)
+		h.visit(h.one())
+		h.visit(d)
 	}
 	h.apart(d, "restore", d, what)
+	h.restored = d
 	if h.meanwhile(); h.IntN(2) == 0 {
-		h.try("visit", d)
+		h.visit(d)
 	}
 }
 
@@ -136,6 +139,7 @@ func (h *household) renews() {
 	} else {
 		h.runs(d, "renew", d)
 	}
+	h.spreads()
 }
 
 // addsDevice pairs a new device, which leaves an edit or outlasts its sponsor.
@@ -147,6 +151,7 @@ func (h *household) addsDevice() {
 	if n := h.pairs(sponsor); h.IntN(2) == 0 {
 		h.leaves(n)
 	}
+	h.spreads()
 	if h.meanwhile(); h.IntN(3) == 0 {
 		h.lose(sponsor)
 	}
@@ -162,10 +167,12 @@ func (h *household) changesMachine() {
 	h.try("clone", old, n)
 	h.try("stop", n)
 	h.try("online", old+","+n)
-	h.leaves(old)
+	if h.IntN(2) == 0 {
+		h.leaves(old)
+	}
 	h.meanwhile()
 	h.runs(n, "renew", n, "keep")
-	if h.here = append(h.here, n); h.IntN(2) == 0 {
+	if h.here = append(h.here, n); h.IntN(3) == 0 {
 		h.lose(old)
 		h.removes(n)
 	}
@@ -183,16 +190,20 @@ func (h *household) rejoins() {
 	h.meets(sponsor, d)
 }
 
-// removesSpare removes a device that has nothing unread, which changes the keys and the vault's place.
+// removesSpare removes a device that is no longer wanted, which changes the keys and the vault's place.
 func (h *household) removesSpare() {
 	if h.full() {
 		return
 	}
 	by := h.one()
-	n := h.pairs(by)
+	n := pick(h.author, append(without(h.inUse(), by), "")...)
+	if n == "" {
+		n = h.pairs(by)
+	}
 	h.try("destroy", n)
 	h.here = without(h.here, n)
 	h.runs(by, "remove", by, n)
+	h.spreads()
 }
 
 // retires takes a device through retiring, with its heir nearby or by turns. If that is refused, it stays in a drawer.
@@ -232,7 +243,7 @@ func (h *household) isRobbed() {
 	h.try("steal", thief)
 	scribble := func() {
 		h.apart(thief, "edits", thief, pick(h.author, 1, 1, 12))
-		h.try("visit", thief)
+		h.visit(thief)
 	}
 	scribble()
 	h.meanwhile()
@@ -248,10 +259,10 @@ func (h *household) isRobbed() {
 func (h *household) replacesPaperKey() {
 	h.during()
 	for len(h.gone) > 0 && h.IntN(4) > 0 {
-		h.removes(h.one())
+		h.removes(h.remover())
 	}
 	for _, i := range h.Perm(len(h.here)) {
-		h.try("move", h.here[i])
+		h.syncs(h.here[i], "move")
 	}
 	h.moved = true
 }
@@ -263,9 +274,18 @@ func (h *household) someMailboxes() string {
 
 // changesServers has one device make a change of servers, of which the others may not hear before an edit is left.
 func (h *household) changesServers(d string, words ...any) {
-	h.runs(d, words...)
-	if h.meanwhile(); h.IntN(2) == 0 {
+	away, old := h.IntN(4) == 0, strings.Join(h.boxes, ",")
+	if away { // The earlier servers are out of this device's reach.
+		h.try("cut", d, old)
+	}
+	if h.runs(d, words...); h.IntN(2) == 0 {
+		h.spreads()
+	}
+	if h.meanwhile(); h.IntN(3) > 0 {
 		h.leaves(d)
+	}
+	if away {
+		h.try("mend", d, old)
 	}
 }
 
@@ -277,15 +297,21 @@ func (h *household) relists() {
 	h.changesServers(d, "relist", d, list, "anyway")
 }
 
+// A publisher's editions have one of these sets of anchors, if any, and often one of these sets of mailboxes.
+var (
+	anchors     = []string{"x13,x14,x15", "x16,x17,x18"}
+	generations = []string{"x1,x2,x3,x4,x5,x6", "x7,x8,x9,x10,x11,x12"}
+)
+
 func (h *household) takesEdition() {
-	for range pick(h.author, 1, 1, 2) {
-		switch h.IntN(8) {
-		case 0, 1:
-			h.try("edition", h.someMailboxes(), pick(h.author, "x4,x5,x6", "x1,x2,x5"))
-		case 2:
+	for range pick(h.author, 1, 2, 2) {
+		switch mailboxes := pick(h.author, generations[0], generations[1], h.someMailboxes()); h.IntN(8) {
+		case 0, 1, 2:
+			h.try("edition", mailboxes, anchors[1])
+		case 3:
 			h.try("churn")
 		default:
-			h.try("edition", h.someMailboxes())
+			h.try("edition", mailboxes)
 		}
 		d := h.one()
 		h.changesServers(d, "follow", d)
@@ -295,7 +321,10 @@ func (h *household) takesEdition() {
 // offers has a device offer other servers of its own, or end its offer for a list.
 func (h *household) offers() {
 	d := h.one()
-	if h.IntN(3) > 0 {
+	if h.has(h.offerer) && h.IntN(4) > 0 {
+		d = h.offerer
+	}
+	if h.IntN(2) == 0 {
 		h.changesServers(d, "offer", d, pick(h.author, "x2", "x3", "x1,x3"))
 		return
 	}
@@ -305,21 +334,26 @@ func (h *household) offers() {
 
 // buildsBacklog has two devices share so much, while the rest are off, that one leaves it to the other to supply.
 func (h *household) buildsBacklog() {
-	if len(h.here) < 3 {
+	if len(h.inUse()) < 2 {
 		h.pairs(h.one())
 	}
 	d := h.one()
 	o := h.other(d)
-	h.apart(d, "edits", d, 8, "6k")
-	if h.IntN(2) == 0 {
+	h.apart(d, "edits", d, pick(h.author, 8, 20), "6k")
+	if spare := without(without(h.inUse(), d), o); len(spare) > 0 && len(h.here) > 3 {
+		h.try("destroy", spare[0])
+		h.here = without(h.here, spare[0])
+		h.apart(d, "remove", d, spare[0])
+	} else if h.IntN(2) == 0 {
 		h.apart(d, "renew", d)
 	}
 	for _, visitor := range []string{d, o, d} {
-		h.try("visit", visitor)
+		h.visit(visitor)
 	}
 	h.leaves(o)
 	if h.meanwhile(); h.IntN(2) == 0 {
 		h.lose(o)
+		h.lose(pick(h.author, o, d))
 	}
 }
 
@@ -333,7 +367,7 @@ func (h *household) idles() {
 func (h *household) doesChores() {
 	d, path, value, file := h.one(), h.fresh("p"), h.fresh("v"), h.fresh("f")
 	h.apart(d, "repeat 1 set", d, path, value, "; attach", d, path, file, "1k")
-	h.try("visit", d)
+	h.visit(d)
 	h.meanwhile()
 	for range 1 + h.IntN(3) {
 		switch by := h.one(); h.IntN(7) {
@@ -391,26 +425,18 @@ func (h *household) losesMailboxes() {
 
 // failsAfterLeaving has servers fail as soon as the next edit is left, until the pending event is over.
 func (h *household) failsAfterLeaving(fail func()) {
-	h.afterLeaving = fail
+	h.afterLeaving = func() {
+		fail()
+		h.try("lan all 1")
+		h.besidePeer = h.IntN(4) > 0
+	}
 	if h.during(); h.afterLeaving != nil {
 		h.leaves(h.one())
 	}
-	h.try("lan all 1")
-	h.visitBesidePeer()
+	h.visit(h.one())
+	h.besidePeer = false
 	h.try("lan all 0")
 	h.try("up servers")
-}
-
-// visitBesidePeer has a device sync while another is running nearby.
-func (h *household) visitBesidePeer() {
-	for _, d := range h.here {
-		if others := without(h.here, d); len(others) > 0 && h.IntN(3) > 0 {
-			peer := pick(h.author, others...)
-			h.try("start", peer)
-			h.try("visit", d)
-			h.try("stop", peer)
-		}
-	}
 }
 
 // losesMailboxData empties all mailboxes but one after an edit is left. That one may be away for a while.
@@ -438,7 +464,7 @@ func (h *household) lacksRoom() {
 	h.attaching = true
 	h.leaves(h.one())
 	h.during()
-	h.try("visit", h.one())
+	h.visit(h.one())
 	h.attaching = false
 	h.try("room all ample")
 }
@@ -448,7 +474,7 @@ func (h *household) hasSlowLink() {
 	reader := h.one()
 	d := h.other(reader)
 	h.apart(d, "edits", d, 12, "6k")
-	h.try("visit", d)
+	h.visit(d)
 	h.try("link", reader, "100ms 64")
 	h.during()
 	for range 1 + h.IntN(3) {

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+
+	"keystead.example/keystead/internal/lists"
 )
 
 // household writes a script in which devices take turns, so that most edits have their only other copy in the mailboxes.
@@ -15,8 +17,14 @@ type household struct {
 	saved      []string // those with a backup
 	boxes      []string // the mailboxes that the vault began with
 	site       site
-	// pending is an event that may still come in the middle of the present one.
-	pending func(*household)
+	// drawer is a device that is seldom used, and so lacks what the others have done. It may be empty.
+	drawer   string
+	restored string // the latest
+	offerer  string // of the vault's first servers, if those are the owner's own
+	// pending are the events that may still come in the middle of the present one.
+	pending []event
+	// besidePeer has another device run nearby during each sync.
+	besidePeer bool
 	// afterLeaving, if not nil, follows the next edit that is left.
 	afterLeaving func()
 	// locked has devices be unlocked only for a command, and attaching has each edit be an attachment.
@@ -45,21 +53,15 @@ func Left(seed uint64, names ...string) string {
 	}
 	h := &household{author: &author{Rand: rand.New(rand.NewPCG(seed, 9))}}
 	var chosen []string
-	for range pick(h.author, 1, 2, 2, 2, 2, 3, 3) {
+	for range pick(h.author, 1, 2, 2, 2, 3, 3, 3) {
 		chosen = append(chosen, h.drawEvent(names))
 	}
 	h.begin(chosen)
 	for range pick(h.author, 1, 1, 2) {
 		h.Shuffle(len(chosen), func(i, j int) { chosen[i], chosen[j] = chosen[j], chosen[i] })
-		for i := 0; i < len(chosen) && !h.moved; i++ {
+		for h.pending = lists.Map(chosen, func(name string) event { return events[name] }); len(h.pending) > 0 && !h.moved; {
 			h.turns()
-			first := events[chosen[i]]
-			if i+1 < len(chosen) && (first.lasts || h.IntN(2) == 0) {
-				i++
-				h.pending = events[chosen[i]].write
-			}
-			first.write(h)
-			h.during()
+			h.next()
 			h.try("wait", pick(h.author, "1m", "1m", "1h", "9h"))
 		}
 	}
@@ -78,15 +80,23 @@ func (h *household) drawEvent(names []string) string {
 // begin makes the vault, on the kind of servers that the events need.
 func (h *household) begin(chosen []string) {
 	h.devices = []string{"A", "B", "C", "D"}[:pick(h.author, 2, 3, 3, 4)]
-	h.here, h.site = slices.Clone(h.devices), pick(h.author, listed, listed, listed, listed, published, offered)
+	h.here, h.site = slices.Clone(h.devices), pick(h.author, listed, listed, listed, listed, listed, published, published, offered)
 	if slices.Contains(chosen, "edition") {
 		h.site = published
 	} else if slices.Contains(chosen, "offer") && h.IntN(3) > 0 {
 		h.site = offered
 	}
+	if h.IntN(2) == 0 {
+		h.drawer = h.devices[len(h.devices)-1]
+	}
 	h.relays, h.mailboxes = h.IntN(2), pick(h.author, 1, 2, 3, 3, 3, 4, 6)
-	if h.site == offered {
+	spares := 6
+	switch h.site {
+	case offered:
 		h.relays, h.mailboxes = 0, 0
+	case published:
+		h.mailboxes, spares = pick(h.author, 3, 6), 18
+	case listed:
 	}
 	fmt.Fprintf(h, "setup relays=%d mailboxes=%d spares=%d\n", h.relays, h.mailboxes, spares)
 	fmt.Fprintf(h, "# events: %s\n", strings.Join(chosen, " "))
@@ -96,32 +106,30 @@ func (h *household) begin(chosen []string) {
 	}
 	switch h.site {
 	case published:
-		h.try("publish", pick(h.author, "", "x4,x5,x6"))
+		h.try("publish", pick(h.author, "", anchors[0], anchors[0]))
 		h.try("edition", strings.Join(h.boxes, ","))
 		h.try("follow A")
 		h.try("wait 1m")
 	case offered:
 		h.boxes = []string{"x1", "x2"}[:pick(h.author, 1, 1, 2)]
-		h.try("offer", h.one(), strings.Join(h.boxes, ","))
+		h.offerer = h.one()
+		h.try("offer", h.offerer, strings.Join(h.boxes, ","))
 		h.try("wait 1m")
 		h.try("lan all 0")
 	case listed:
 	}
 	h.try("stop all")
-	h.backs(h.one())
+	h.backs(pick(h.author, h.here...))
 }
-
-// spares is the number of mailboxes that the first list lacks.
-const spares = 6
 
 // end has the owner remove what he has lost, and use each device again.
 func (h *household) end() {
 	for len(h.gone) > 0 && !h.moved {
-		h.removes(h.one())
+		h.removes(h.remover())
 	}
 	for range 2 {
 		for _, i := range h.Perm(len(h.here)) {
-			h.try("visit", h.here[i])
+			h.visit(h.here[i])
 		}
 	}
 	if h.site == offered { // The vault's only servers may have gone with the device that offered them.
@@ -133,22 +141,76 @@ func (h *household) end() {
 	}
 }
 
-// during writes the pending event, if there is one.
+// next writes the first pending event, if there is one.
+func (h *household) next() {
+	if len(h.pending) > 0 && !h.moved {
+		first := h.pending[0]
+		h.pending = h.pending[1:]
+		first.write(h)
+	}
+}
+
+// during writes all pending events, while some state of things lasts.
 func (h *household) during() {
-	if event := h.pending; event != nil && !h.moved {
-		h.pending = nil
-		event(h)
+	for len(h.pending) > 0 && !h.moved {
+		h.next()
 	}
 }
 
-// meanwhile is a moment in an event at which the pending one may come.
+// meanwhile is a moment in an event at which the next one may come.
 func (h *household) meanwhile() {
-	if h.IntN(2) == 0 {
-		h.during()
+	if h.IntN(3) == 0 {
+		h.next()
 	}
 }
 
-func (h *household) one() string { return pick(h.author, h.here...) }
+// inUse returns the devices that are not in the drawer, or else that one.
+func (h *household) inUse() []string {
+	if used := without(h.here, h.drawer); len(used) > 0 {
+		return used
+	}
+	return h.here
+}
+
+// one returns a device in use. The owner most often goes on with the one that he has just restored.
+func (h *household) one() string {
+	if h.has(h.restored) && h.IntN(2) == 0 {
+		return h.restored
+	}
+	return pick(h.author, h.inUse()...)
+}
+
+// remover returns the device on which the owner removes another. That is often the one from the drawer.
+func (h *household) remover() string {
+	if h.has(h.drawer) && h.IntN(3) > 0 {
+		return h.drawer
+	}
+	return h.one()
+}
+
+func (h *household) visit(d string) { h.syncs(d, "visit") }
+
+// syncs runs a command that begins with a round.
+func (h *household) syncs(d, command string) {
+	others := without(h.here, d)
+	if !h.besidePeer || len(others) == 0 {
+		h.try(command, d)
+		return
+	}
+	peer := pick(h.author, others...)
+	h.try("start", peer)
+	h.try(command, d)
+	h.try("stop", peer)
+}
+
+// spreads often has the devices in use sync in turn, until each knows what the others know.
+func (h *household) spreads() {
+	if h.IntN(2) == 0 {
+		for _, d := range slices.Repeat(h.inUse(), 2) {
+			h.visit(d)
+		}
+	}
+}
 
 func (h *household) has(d string) bool { return slices.Contains(h.here, d) }
 
@@ -161,7 +223,10 @@ func (h *household) other(d string) string {
 	if len(without(h.here, d)) == 0 {
 		return h.pairs(d)
 	}
-	return pick(h.author, without(h.here, d)...)
+	if used := without(h.inUse(), d); len(used) > 0 {
+		return pick(h.author, used...)
+	}
+	return h.drawer
 }
 
 // apart runs a command with no network.
@@ -181,7 +246,7 @@ func (h *household) apart(d string, words ...any) {
 // runs is apart, and then most often a sync, as the owner is told.
 func (h *household) runs(d string, words ...any) {
 	if h.apart(d, words...); h.IntN(3) > 0 {
-		h.try("visit", d)
+		h.visit(d)
 	}
 }
 
@@ -203,7 +268,7 @@ func (h *household) leaves(d string) {
 	default:
 		h.apart(d, "set", d, h.fresh("p"), h.fresh("v"))
 	}
-	h.try("visit", d)
+	h.visit(d)
 	if next := h.afterLeaving; next != nil {
 		h.afterLeaving = nil
 		next()
@@ -218,10 +283,10 @@ func (h *household) attaches(d string) {
 // turns is the owner's everyday use.
 func (h *household) turns() {
 	for range h.IntN(4) {
-		switch d := h.one(); h.IntN(6) {
-		case 0, 1:
-			h.try("visit", d)
-		case 2:
+		switch d := h.one(); h.IntN(10) {
+		case 0, 1, 2, 3:
+			h.visit(d)
+		case 4:
 			h.backs(d)
 		default:
 			h.leaves(d)
@@ -252,9 +317,9 @@ func (h *household) removes(by string) {
 		h.gone = nil
 		return
 	}
-	lost := pick(h.author, h.gone...)
-	h.runs(by, "remove", by, lost)
-	h.gone = without(h.gone, lost)
+	named := pick(h.author, 1, len(h.gone))
+	h.runs(by, "remove", by, strings.Join(h.gone[:named], ","))
+	h.gone = h.gone[named:]
 }
 
 // pairs adds a device, as a rule with the servers in reach, and returns it.

@@ -12,7 +12,7 @@ import (
 )
 
 // calm are the events in which no disk is lost or put back. No script of these is known to fail.
-var calm = []string{"chores", "days", "lock", "outage", "remove", "renew", "slow-link", "strain", "tight-disk"}
+var calm = []string{"chores", "days", "lock", "outage", "renew", "slow-link", "strain", "tight-disk"}
 
 func TestLeftEditsOutlastCalmEvents(t *testing.T) {
 	testrun.Long(t)
