@@ -3,11 +3,11 @@ package keystead
 import (
 	"errors"
 	"io"
-	"path/filepath"
 	"time"
 
 	"keystead.example/keystead/internal/device/backupfile"
 	"keystead.example/keystead/internal/device/errs"
+	"keystead.example/keystead/internal/device/rotation"
 	"keystead.example/keystead/internal/lists"
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/sync/core"
@@ -62,6 +62,8 @@ type WrittenFile struct {
 	Backup bool `json:"backup"`
 	// Covered says that the device still has all that an export had, so that a new one may replace it. NoteFile ignores it.
 	Covered bool `json:"covered"`
+	// Kept marks an export that was in the way of a new one, and was given this path. It is never Covered.
+	Kept bool `json:"kept,omitempty"`
 }
 
 // maxPath is the longest that Windows allows, which allows the most.
@@ -73,8 +75,8 @@ func (v *Vault) NoteFile(f WrittenFile) error {
 		return errs.Also(errors.New("a file's path is empty or too long"), ErrInvalid)
 	}
 	return v.driver.Do(func(c *core.Core) error {
-		noted := recovery.BackupFile{Path: f.Path, Size: f.Size, Modified: f.Modified.UnixNano(), Backup: f.Backup}
-		if !f.Backup {
+		noted := recovery.BackupFile{Path: f.Path, Size: f.Size, Modified: f.Modified.UnixNano(), Backup: f.Backup, Kept: f.Kept}
+		if !f.Backup && !f.Kept {
 			noted.Label = c.Replica.Inventory()
 		}
 		c.Replica.Auditor.NoteFile(noted)
@@ -82,21 +84,22 @@ func (v *Vault) NoteFile(f WrittenFile) error {
 	})
 }
 
-// WrittenFiles lists the latest 256 that NoteFile was given, oldest first, and then by their paths alone those in the backup folder. A device that was put back has forgotten the later
-// ones, so replace no export that is not among them. The backups may have values that have since been purged.
+// WrittenFiles lists the latest 256 that NoteFile was given, oldest first, and then by their paths alone those in the backup folder and in earlier ones.
+// A device that was put back has forgotten the later ones, so replace no export that is not among them. The backups may have values that have since been purged.
 func (v *Vault) WrittenFiles() (files []WrittenFile, err error) {
 	v.driver.FindRotInTurns() // An export may have the last sound copy of an attachment.
+	var folders recovery.Rotation
 	err = v.driver.View(func(c *core.Core) error {
 		own := c.Replica.Inventory()
 		files = lists.Map(c.Replica.Auditor.Files(), func(f recovery.BackupFile) WrittenFile {
-			covered := !f.Backup && c.Replica.Auditor.Lost(f.Label, own).IsNone()
-			return WrittenFile{Path: f.Path, Size: f.Size, Modified: time.Unix(0, f.Modified).UTC(), Backup: f.Backup, Covered: covered}
+			covered := !f.Backup && !f.Kept && c.Replica.Auditor.Lost(f.Label, own).IsNone()
+			return WrittenFile{Path: f.Path, Size: f.Size, Modified: time.Unix(0, f.Modified).UTC(), Backup: f.Backup, Covered: covered, Kept: f.Kept}
 		})
-		kept := c.Replica.Auditor.Rotation()
-		for _, f := range kept.Files {
-			files = append(files, WrittenFile{Path: filepath.Join(kept.Folder, f.Name), Backup: true})
-		}
+		folders = c.Replica.Auditor.Rotation()
 		return nil
 	})
+	for _, path := range rotation.Written(folders) {
+		files = append(files, WrittenFile{Path: path, Backup: true})
+	}
 	return files, err
 }

@@ -49,7 +49,7 @@ func (v *Vault) Retire(ctx context.Context) (DeviceName, error) {
 	return DeviceName(naming.Of(heir)), nil
 }
 
-// CancelRetiring takes back the request of a Retire that has not been answered. An answer that is on its way still removes the device.
+// CancelRetiring takes back the request of a Retire that has not been answered. A Retire that is waiting then fails. An answer that is on its way still removes the device.
 func (v *Vault) CancelRetiring() error {
 	return v.driver.Do(func(c *core.Core) error { return c.Replica.CancelRetiring() })
 }

@@ -16,6 +16,7 @@ import (
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/recovery"
 	"keystead.example/keystead/internal/vault/status"
 )
 
@@ -50,10 +51,12 @@ type Status struct {
 	// of over 30 days ago, lacks. An app should urge the owner to make one, or to pair a computer.
 	NeedsBackup bool `json:"needs_backup,omitempty"`
 	// BackupFolder is as given to SetBackupFolder. LastBackup is when the latest whole backup was written there, or nil.
-	// BackupTrouble says why the last try failed, or that a file there has more than this device.
+	// BackupTrouble says why the last try failed, that the folder or that backup is gone, or that a file there has more than this device.
 	BackupFolder  string     `json:"backup_folder,omitempty"`
 	LastBackup    *time.Time `json:"last_backup"`
 	BackupTrouble string     `json:"backup_trouble,omitempty"`
+	// BackupLacks counts the edits that this device has, and that backup has not.
+	BackupLacks int `json:"backup_lacks,omitempty"`
 	// AwaitsUnlock says that some of LocalOnly can be passed on only while the device is unlocked.
 	AwaitsUnlock bool `json:"awaits_unlock,omitempty"`
 	// Conflicts and Held count records and edited fields that await the owner. A locked
@@ -217,6 +220,8 @@ func (v *Vault) deviceState(m *membership.Member) DeviceState {
 // Status describes the device and its peers.
 func (v *Vault) Status() (s Status, err error) {
 	v.driver.AwaitRecords()
+	var backups recovery.Rotation
+	defer func() { v.lookAtBackups(backups, &s) }()
 	err = v.driver.View(func(c *core.Core) error {
 		if err := v.driver.CheckStore(); err != nil {
 			return err
@@ -237,7 +242,7 @@ func (v *Vault) Status() (s Status, err error) {
 		}
 		s.Doubts = doubtsOf(c, status.OfReads(c.Lacks()))
 		v.describeBrowsers(c, &s)
-		v.describeBackups(c, &s)
+		backups = v.describeBackups(c, &s)
 		s.OldStore = v.driver.OldStore()
 		s.NoRoom = c.Replica.Wanted.WaitsForRoom()
 		s.Unconfirmed, s.Erasing = describeErasing(c)

@@ -220,6 +220,59 @@ func TestTheBackupFolder(t *testing.T) {
 			s.ok(s.d.Renew("", passphrase, false))
 		}
 	})
+	story("says how many edits the latest lacks", func(s shelf) {
+		s.save("bank")
+		s.set(s.d, "bank", "newer")
+		s.set(s.d, "mail", "new")
+		s.reopen(s.d)
+		if lacks := s.status(s.d).BackupLacks; lacks != 2 {
+			s.Fatalf("the backup lacks %d edits", lacks)
+		}
+		if s.rotate(); s.status(s.d).BackupLacks != 0 {
+			s.Fatal("a new backup lacks edits")
+		}
+	})
+	story("notices that the latest has been deleted, and writes another", func(s shelf) {
+		ctx, cancel := context.WithCancel(context.Background())
+		defer cancel()
+		go s.d.KeepBackups(ctx, s.dir)
+		s.eventually("the first backup", func() bool { return s.status(s.d).LastBackup != nil })
+		s.ok(os.Remove(s.files()[0]))
+		if now := s.status(s.d); now.LastBackup != nil || now.BackupTrouble == "" {
+			s.Fatalf("the last backup is of %v, and the trouble is %q", now.LastBackup, now.BackupTrouble)
+		}
+		time.Sleep(70 * time.Second)
+		if s.count(1); s.status(s.d).BackupTrouble != "" {
+			s.Fatal("the trouble outlasts the new backup")
+		}
+	})
+	story("is not begun on an empty mount point by a new vault", func(s shelf) {
+		s.save("bank")
+		s.ok(errors.Join(os.Rename(s.dir, s.dir+"-away"), os.Mkdir(s.dir, 0o700)))
+		s.replace(s.d)
+		ctx, cancel := context.WithCancel(context.Background())
+		defer cancel()
+		go s.d.KeepBackups(ctx, s.dir)
+		time.Sleep(time.Minute)
+		if left, _ := os.ReadDir(s.dir); len(left) > 0 || s.status(s.d).BackupTrouble == "" {
+			s.Fatalf("the mount point has %v, and the trouble is %q", left, s.status(s.d).BackupTrouble)
+		}
+	})
+	story("is still named once another has been set", func(s shelf) {
+		file := s.save("bank")
+		s.ok(errors.Join(s.d.SetBackupFolder(s.dir+"-next"), s.d.SetBackupFolder("")))
+		written, err := s.d.WrittenFiles()
+		if s.ok(err); len(written) != 1 || written[0].Path != file {
+			s.Fatalf("the files are %v", written)
+		}
+	})
+	story("an export that was kept is never covered", func(s shelf) {
+		s.ok(s.d.NoteFile(keystead.WrittenFile{Path: "/vault.earlier.json", Kept: true}))
+		written, err := s.d.WrittenFiles()
+		if s.ok(err); len(written) != 1 || written[0].Covered {
+			s.Fatalf("the files are %v", written)
+		}
+	})
 	story("follows changes by itself, and waits for a disk that is not mounted", func(s shelf) {
 		ctx, cancel := context.WithCancel(context.Background())
 		defer cancel()
@@ -228,6 +281,7 @@ func TestTheBackupFolder(t *testing.T) {
 		s.ok(errors.Join(os.Rename(s.dir, s.dir+"-away"), os.Mkdir(s.dir, 0o700)))
 		s.set(s.d, "bank", "one")
 		s.eventually("the trouble", func() bool { return strings.Contains(s.status(s.d).BackupTrouble, "mounted") })
+		time.Sleep(8 * time.Second) // The status says so at once, and a pass fails once the pause has ended.
 		s.count(0)
 		s.ok(errors.Join(os.Remove(s.dir), os.Rename(s.dir+"-away", s.dir)))
 		s.eventually("the next backup", func() bool { return s.status(s.d).BackupTrouble == "" })

@@ -339,6 +339,38 @@ func testTheOldStoreCanOnlyBeRead(t *testing.T) {
 	w.fails("a sync", a.Sync(w.context(a)), keystead.ErrReadOnly)
 }
 
+func TestTheOldStoreStaysWithAnEditThatWasNotMoved(t *testing.T) {
+	virtual(t, testTheOldStoreStaysWithAnEditThatWasNotMoved)
+}
+
+func testTheOldStoreStaysWithAnEditThatWasNotMoved(t *testing.T) {
+	w := newWorld(t, 1, 0)
+	all := w.fleet(3)
+	laptop, nas := all[0], all[1]
+	laptop.Disconnect()
+	w.ok(all[2].Close())
+	a := w.pair(nas, w.blank(), "a")
+	w.converge(nas, a)
+	w.ok(laptop.RemoveDevice("d2")) // The new key is not for a, of which the laptop has not heard.
+	w.set(laptop, "bank", "new")
+	laptop.Lock()
+	nas.Lock()
+	laptop.Connect()
+	w.eventually("the edit has arrived", func() bool { return w.status(a).Unreadable > 0 })
+	w.ok(errors.Join(laptop.Close(), nas.Close()))
+
+	w.ok(a.ReplacePaperKeyAnyway(w.context(a), passphrase, func(string) error { return nil }))
+	w.reopen(a)
+	a.Connect()
+	w.converge(a, w.pair(a, w.blank(), "b"))
+	if w.reopen(a); w.status(a).OldStore == "" {
+		t.Fatal("the last copy of an edit is deleted")
+	}
+	if w.ok(a.ForgetPurged()); w.status(a).OldStore != "" {
+		t.Fatal("a final purge leaves the old store")
+	}
+}
+
 func TestAMoveWaitsForARemovedDevicesSlots(t *testing.T) {
 	virtual(t, testAMoveWaitsForARemovedDevicesSlots)
 }

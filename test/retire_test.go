@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -101,6 +102,35 @@ func TestRetiring(t *testing.T) {
 		w.reopen(w.phone)
 		w.ok(w.retire(w.phone))
 		w.expect(w.nas, "late", "saved")
+	})
+	story("a cancelling ends the wait, and is not overridden", func(w theft) {
+		w.laptop.Lock()
+		w.nas.Lock()
+		ended := make(chan error)
+		go func() { ended <- w.retire(w.phone) }()
+		w.eventually("the request", func() bool { return w.listed(w.laptop, "d2").Retirement == keystead.RetirementAsked })
+		w.ok(w.phone.CancelRetiring())
+		time.Sleep(5 * time.Second)
+		w.ok(w.laptop.Unlock(passphrase))
+		if err := <-ended; err == nil || errors.Is(err, keystead.ErrRetiring) {
+			w.Fatalf("the wait ends with %v", err)
+		}
+		w.set(w.phone, "late", "saved")
+		w.converge(w.phone, w.laptop)
+	})
+	story("the owner's files stay, whatever their names begin with", func(w theft) {
+		own := []string{"attic-photos/1.jpg", "attic-plan.pdf", "kept-receipts.txt", "kept-accounts.db", "vault.db.bak"}
+		for _, name := range own {
+			name = filepath.Join(w.phone.options.Dir, name)
+			w.ok(errors.Join(os.MkdirAll(filepath.Dir(name), 0o700), os.WriteFile(name, []byte("mine"), 0o600)))
+		}
+		w.reopen(w.phone)
+		w.ok(w.phone.ForgetPurged())
+		retired(w)
+		for _, name := range own {
+			_, err := os.Stat(filepath.Join(w.phone.options.Dir, name))
+			w.ok(err)
+		}
 	})
 	story("an edit that no other device has is a refusal", func(w theft) {
 		w.laptop.Disconnect()

@@ -97,6 +97,24 @@ func (a *app) keepBackups(cfg *daemon.Config) {
 		}
 		return before(open, v)
 	}
+	cfg.Closing = backUpLast
+}
+
+// lastBackupLimit is how long a stopping daemon waits for its backup. A service manager kills it after 90 s.
+const lastBackupLimit = time.Minute
+
+// backUpLast writes what the pause between backups has put off. The machine may never start again.
+func backUpLast(v *keystead.Vault) error {
+	ctx, cancel := context.WithTimeout(context.Background(), lastBackupLimit)
+	defer cancel()
+	done := make(chan error, 1)
+	go func() { done <- v.RotateBackups(ctx) }() // No context ends a write to a disk that hangs.
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 func (a *app) printBackups(s keystead.Status) {
@@ -106,8 +124,8 @@ func (a *app) printBackups(s keystead.Status) {
 	case s.LastBackup == nil:
 		a.line("backups:    none yet in %s", s.BackupFolder)
 	default:
-		a.line("backups:    last %s (%s ago) in %s%s", prose.Stamp(*s.LastBackup), prose.Span(time.Since(*s.LastBackup)), s.BackupFolder,
-			prose.When(!a.client.ViaDaemon(), "; only the daemon makes more"))
+		a.line("backups:    last %s (%s ago) in %s%s%s", prose.Stamp(*s.LastBackup), prose.Span(time.Since(*s.LastBackup)), s.BackupFolder,
+			prose.When(s.BackupLacks > 0, "; it lacks "+prose.Count(s.BackupLacks, "edit")), prose.When(!a.client.ViaDaemon(), "; only the daemon makes more"))
 	}
 	if s.BackupTrouble != "" {
 		a.line("            failing: %s", s.BackupTrouble)

@@ -74,21 +74,19 @@ func isSameFile(a, b keystead.WrittenFile) bool {
 
 // noteWritten follows the writing. If the vault cannot take the note, as on a full disk, the file is only kept next time.
 func (a *app) noteWritten(backup bool, files ...outfile.File) {
-	note := func(name string) {
+	note := func(name string, kept bool) {
 		if f, err := stamp(name); err == nil {
-			f.Backup = backup
+			f.Backup, f.Kept = backup, kept
 			_, _ = call(a, ops.NoteFile, f)
 		}
 	}
 	for _, out := range files {
 		if out.KeepAs != "" {
 			console.Say("nothing shows that this device has all that the earlier file had, so that is kept as %s", out.KeepAs)
-		}
-		if out.KeepAs != "" && backup { // A note of an export would vouch for it.
-			note(out.KeepAs)
+			note(out.KeepAs, true)
 		}
 		if out.Name != "-" {
-			note(out.Name)
+			note(out.Name, false)
 		}
 	}
 }

@@ -98,7 +98,7 @@ func (a *app) clearFolder() error {
 		}
 	}
 	err := settings.Remove(a.folder)
-	for _, name := range []string{"browsers.json", "control.sock", daemonLog, "lock"} {
+	for _, name := range []string{"browsers.json", "git.notes", "control.sock", daemonLog, "lock"} {
 		err = errors.Join(err, os.RemoveAll(filepath.Join(a.folder, name)))
 	}
 	if os.Remove(a.folder) != nil {

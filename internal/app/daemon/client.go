@@ -42,6 +42,8 @@ type Config struct {
 	Waiting func()
 	// Opened, if set, is called each time that a daemon has opened the vault, with a context that ends as it closes it. Its error ends the daemon.
 	Opened func(context.Context, *keystead.Vault) error
+	// Closing, if set, is called after a daemon's last call on the vault, and before it closes that. Its error is logged.
+	Closing func(*keystead.Vault) error
 }
 
 func (cfg Config) logger() *slog.Logger {

@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"log/slog"
 	"net"
 	"sync"
@@ -56,6 +57,8 @@ type host struct {
 	calls   sync.WaitGroup
 	// close finishes the running calls and closes the vault. Every caller waits for it.
 	close func() error
+	// beforeClose is Config.Closing, in a daemon.
+	beforeClose func(*keystead.Vault) error
 
 	mu        sync.Mutex
 	listener  *socket
@@ -76,6 +79,7 @@ func openHost(ctx context.Context, cfg Config) (*host, error) {
 	// A command can do its own work without the socket; others then queue.
 	switch cfg.Role {
 	case resident: // listens once it is ready
+		h.beforeClose = cfg.Closing
 	case Brief:
 		time.AfterFunc(briefHold, func() { _ = h.listen() })
 	case Syncing:
@@ -199,5 +203,10 @@ func (h *host) shutDown() error {
 
 	h.calls.Wait()
 	h.keys.retire()
+	if h.beforeClose != nil {
+		if err := h.beforeClose(h.vault); err != nil && !errors.Is(err, keystead.ErrClosed) {
+			h.log.Warn("closing", "trouble", err)
+		}
+	}
 	return h.vault.Close()
 }

@@ -117,6 +117,7 @@ interface Overview {
   backup_folder?: string;
   last_backup: string | null;
   backup_trouble?: string;
+  backup_lacks?: number;
   unconfirmed: List<Unconfirmed>;
   erasing: { what: string; overdue: boolean } | null;
   alarms: List<Finding>;

@@ -5,16 +5,18 @@ import (
 	"fmt"
 
 	"keystead.example/keystead/internal/device/errs"
+	"keystead.example/keystead/internal/host/storage"
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/recovery"
+	"keystead.example/keystead/internal/vault/replica"
 )
 
 // GiveWayTo closes both devices, and puts the next one's store in this one's place. It needs this one's lock.
 func (d *Driver) GiveWayTo(next *Driver) error {
-	if err := errors.Join(d.disarmDamaged(), d.shutPaperOutOfDamaged()); err != nil {
+	if err := errors.Join(d.disarmDamaged(), d.shutPaperOutOfDamaged(), d.noteUnmoved()); err != nil {
 		return err
 	}
 	return next.View(func(*core.Core) error {
@@ -26,6 +28,39 @@ func (d *Driver) GiveWayTo(next *Driver) error {
 		_, _, _, _ = next.closeFiles(), d.folder.SettleMove(), d.guardOldStore(false), d.closeFiles()
 		return err
 	})
+}
+
+// unmovedKey marks the store of a vault that was left with edits which the device could not read, and so did not move.
+var unmovedKey = []byte("left with unread edits")
+
+// noteUnmoved puts that mark in the store that is being left, where it outlasts any change of the next one. It needs the lock.
+func (d *Driver) noteUnmoved() error {
+	mark := kv.Write{Table: kv.Meta, Key: unmovedKey}
+	if unread := d.core.Replica.Reporter.Unread(); unread.Unreadable > unread.Absent {
+		mark.Value = []byte{1}
+	}
+	return d.store.Commit([]kv.Write{mark})
+}
+
+// errOldStoreHasMore puts off a second move, which deletes the store that the first one left.
+var errOldStoreHasMore = errs.Also(errors.New(storage.OldDir+" has edits that this device could not read, and another move deletes it"), replica.ErrSolePurges)
+
+// CheckOldStoreMayGo fails if the store of the vault that was left may have the last copy of an edit. It needs the lock.
+func (d *Driver) CheckOldStoreMayGo() error {
+	if d.OldStore() != "" && d.oldStoreHasMore() {
+		return errOldStoreHasMore
+	}
+	return nil
+}
+
+// oldStoreHasMore reports whether the store of the vault that was left may have the last copy of an edit. It needs the lock.
+func (d *Driver) oldStoreHasMore() bool {
+	var mark []byte
+	err := d.folder.AmendOld(func(disk kv.Disk) (_ []kv.Write, err error) {
+		mark, err = disk.Get(kv.Meta, unmovedKey)
+		return nil, err
+	})
+	return mark != nil || err != nil && !isUseless(err)
 }
 
 // shutPaperOutOfDamaged takes out of the damaged files the grants that guardOldStore will take out of the store. It needs the lock.
@@ -48,13 +83,17 @@ func (d *Driver) OldStore() string {
 	return d.folder.OldDir()
 }
 
-// tendOldStore follows each step, and deletes the store of the vault that was left once no edit is only here or in browsers. It needs the lock.
+// tendOldStore follows each step, and deletes the store of the vault that was left once no edit is only here or in browsers.
+// One with edits that were not moved stays until the owner makes his purges final. It needs the lock.
 func (d *Driver) tendOldStore() {
 	r := d.core.Replica
 	if d.hasOldStore && !d.oldStoreShut && !d.store.ReadOnly() && d.wasRecovered() {
 		d.oldStoreShut = d.guardOldStore(true) == nil
 	}
 	if !d.hasOldStore || d.store.ReadOnly() || r.Joining() || r.IsRestored() || len(r.Peers.All()) == 0 || r.Newcomers.Missing() > 0 || r.Acks.WithoutBrowsers().LocalOnly() > 0 {
+		return
+	}
+	if d.oldStoreStays = d.oldStoreStays || d.oldStoreHasMore(); d.oldStoreStays {
 		return
 	}
 	d.hasOldStore = false

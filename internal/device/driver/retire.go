@@ -19,9 +19,16 @@ var errKeepsOthers = errs.Also(errors.New("this folder keeps an earlier or damag
 var ErrSlotsUnread = errs.Also(errors.New("this device has read too few mailboxes, which may have edits that it left there; "+
 	"if they are gone for good, set a list of servers without them"), errs.ErrUnreached)
 
+// ErrStays ends the wait for a request that has been taken back.
+var ErrStays = errors.New("the request was taken back, so this device stays")
+
 // AskToRetire signs this device's request to be removed. It must follow a round.
-func (d *Driver) AskToRetire() error {
+// If stood says that the caller has seen a request stand, and there is none now, the owner has taken it back.
+func (d *Driver) AskToRetire(stood bool) error {
 	return d.Do(func(c *core.Core) error {
+		if stood && !c.Replica.Retiring() {
+			return ErrStays
+		}
 		if err := d.checkNothingAside(); err != nil {
 			return err
 		}

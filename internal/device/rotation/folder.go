@@ -25,6 +25,7 @@ import (
 const markerName = ".keystead-backups"
 
 const (
+	namePrefix  = "keystead-"
 	stampLayout = "20060102T150405Z"
 	dayDigits   = len("20060102")
 	whole       = ".backup"
@@ -45,6 +46,9 @@ func Prepare(dir, device string) error {
 			break
 		}
 	}
+	if err := checkMounted(dir); err != nil {
+		return err
+	}
 	if err := wholefile.MakeDir(dir); err != nil {
 		return err
 	}
@@ -61,7 +65,9 @@ func isMarked(dir string) bool {
 
 // prefixOf begins the names of one identity's files. It has too few digits to pass for the ID that a recovery asks for, which
 // the owner must not take from a folder that a thief can write to.
-func prefixOf(signer format.DeviceID) string { return fmt.Sprintf("keystead-%.8s-", signer.String()) }
+func prefixOf(signer format.DeviceID) string {
+	return fmt.Sprintf("%s%.8s-", namePrefix, signer.String())
+}
 
 func newName(signer format.DeviceID, now time.Time) string {
 	return fmt.Sprintf("%s%s-%.4s", prefixOf(signer), now.UTC().Format(stampLayout), strings.ToLower(rand.Text()))
@@ -119,7 +125,8 @@ func (p *pass) write(ctx context.Context, stem string, fill func(io.Writer) (isW
 		return err
 	}
 	file := recovery.Rotated{Name: stem + short, Age: p.age, Sum: format.Hash(hash.Sum(nil))}
-	if _, sum, found := read(path, p.home); !found || sum != file.Sum {
+	label, sum, found := read(path, p.home)
+	if !found || sum != file.Sum {
 		return errors.Join(errors.New("the file does not read back as it was written"), os.Remove(path))
 	}
 	if isWhole {
@@ -130,6 +137,9 @@ func (p *pass) write(ctx context.Context, stem string, fill func(io.Writer) (isW
 	}
 	if err = errors.Join(err, wholefile.SyncDir(p.Folder)); err == nil {
 		p.Files, p.size = append(p.Files, file), size
+		if isWhole {
+			p.Latest, p.Frontier = file.Name, label.Frontier
+		}
 	}
 	return err
 }

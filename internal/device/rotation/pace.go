@@ -2,6 +2,7 @@ package rotation
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"keystead.example/keystead/internal/host/sleep"
@@ -18,7 +19,7 @@ const (
 	perMiB     = time.Minute
 	// A failure is tried again after firstRetry, and then less often.
 	firstRetry, lastRetry = 5 * time.Second, 10 * time.Minute
-	// look is how often an idle device looks at the clock. Timers stop while it sleeps.
+	// look is how often an idle device looks at the clock, since timers stop while it sleeps, and for its latest backup.
 	look = time.Minute
 )
 
@@ -59,7 +60,8 @@ func (k *Keeper) Keep(ctx context.Context) {
 // now is the time of day, which goes on while the machine sleeps.
 func (k *Keeper) now() time.Time { return k.driver.Options().Now().Round(0) }
 
-// await returns after a pause once the device differs from a pass, or else when patience ends. Another folder ends the pause.
+// await returns after a pause once the device differs from a pass, or else when patience ends. Another folder ends the pause,
+// and so does the deletion of the latest backup.
 func (k *Keeper) await(ctx context.Context, last pass, pause, patience time.Duration) (goesOn bool) {
 	began := k.now()
 	var changes uint64
@@ -89,6 +91,9 @@ func (k *Keeper) await(ctx context.Context, last pass, pause, patience time.Dura
 		ended := turn.Err() != nil
 		if cancel(); ctx.Err() != nil || err != nil && !ended {
 			return false
+		}
+		if ended && errors.Is(k.Look(last.Rotation), ErrGone) {
+			patience = 0
 		}
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,7 +21,6 @@ import (
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/recovery"
-	"keystead.example/keystead/internal/vault/replica"
 	"keystead.example/keystead/internal/vault/status"
 )
 
@@ -42,6 +40,8 @@ type Keeper struct {
 	driver *driver.Driver
 	// running is held through a pass.
 	running sync.Mutex
+	// looking holds a token while Look waits for the disk.
+	looking chan struct{}
 	// The driver's lock guards the rest.
 	last    pass
 	trouble string // as in the store, which cannot take it if it shares the full disk
@@ -61,7 +61,7 @@ type pass struct {
 }
 
 // New returns a device's Keeper.
-func New(d *driver.Driver) *Keeper { return &Keeper{driver: d} }
+func New(d *driver.Driver) *Keeper { return &Keeper{driver: d, looking: make(chan struct{}, 1)} }
 
 // Trouble says why the last pass failed, if it did. It needs the driver's lock.
 func (k *Keeper) Trouble(kept recovery.Rotation) string {
@@ -80,7 +80,7 @@ func (k *Keeper) Pass(ctx context.Context) error {
 		r := c.Replica
 		r.Tick()
 		p = pass{
-			Rotation: r.Auditor.Rotation(), self: r.ID(), signers: ownSigners(r), home: r.Places.HomeSecret(),
+			Rotation: r.Auditor.Rotation(), self: r.ID(), signers: r.Roster().Machine(r.Self()), home: r.Places.HomeSecret(),
 			own: r.Inventory(), age: r.Timeline.Age(), lacks: len(status.OfBackup(c.Lacks())) > 0,
 		}
 		return nil
@@ -101,39 +101,24 @@ func (k *Keeper) Pass(ctx context.Context) error {
 	}))
 }
 
-// ownSigners leaves out an earlier identity that is still paired. That is the original of which this device began as a copy, and its files are its own.
-func ownSigners(r *replica.Replica) map[format.DeviceID]bool {
-	signers := r.Roster().Ancestry(r.Self())
-	maps.DeleteFunc(signers, func(id format.DeviceID, _ bool) bool { return id != r.ID() && r.Roster().Get(id).Paired() })
-	return signers
-}
-
 func (k *Keeper) run(ctx context.Context, p *pass) error {
-	if err := p.checkFolder(k.driver.Options().Dir); err != nil {
+	device := k.driver.Options().Dir
+	if err := checkFolder(p.Rotation, device); err != nil {
 		return err
 	}
+	p.Apart = !shareDisk(p.Folder, device)
 	fuller, err := k.takeStock(p)
 	if err != nil {
 		return err
 	}
 	latest, found := p.latest()
-	if !found || !latest.Equal(p.own) || p.isShort() != p.lacks {
+	if !found || !latest.Equal(p.own) || p.isShort() != p.lacks || !p.lacks && p.Latest == "" {
 		err = k.write(ctx, p)
 	} else if p.lacks {
 		err = ErrShort
 	}
 	// On a full disk this may make room for the next try.
 	return errors.Join(err, k.prune(p), fuller)
-}
-
-func (p *pass) checkFolder(device string) error {
-	switch _, err := os.Stat(p.Folder); {
-	case isMarked(p.Folder):
-		return nil
-	case err == nil && p.Last == 0 && p.Files == nil:
-		return Prepare(p.Folder, device)
-	}
-	return fmt.Errorf("%s is missing, or has lost its file %s: is its disk mounted? If you have emptied it, set it again", p.Folder, markerName)
 }
 
 func (p *pass) path(i int) string { return filepath.Join(p.Folder, p.Files[i].Name) }
@@ -158,6 +143,9 @@ func (k *Keeper) takeStock(p *pass) (fuller, err error) {
 		return nil, err
 	}
 	p.Files = slices.DeleteFunc(p.Files, func(f recovery.Rotated) bool { return !slices.Contains(names, f.Name) })
+	if p.Latest != "" && !slices.Contains(names, p.Latest) {
+		p.Last, p.Latest, p.Frontier = 0, "", nil
+	}
 	for _, name := range names {
 		if slices.ContainsFunc(p.Files, func(f recovery.Rotated) bool { return f.Name == name }) {
 			continue

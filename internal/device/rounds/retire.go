@@ -25,10 +25,15 @@ func Retire(ctx context.Context, d *driver.Driver) (*membership.Member, error) {
 		return nil, err
 	}
 	isOut := func(c *core.Core) bool { return !c.Replica.Self().Paired() }
+	var stood bool
+	if err := d.View(func(c *core.Core) error { stood = c.Replica.Retiring(); return nil }); err != nil {
+		return nil, err
+	}
 	// A round need not succeed. The request judges by the mailboxes that it has read, and the doubts that it has brought.
 	for {
 		_ = Sync(ctx, d, false)
-		asked := d.AskToRetire()
+		asked := d.AskToRetire(stood)
+		stood = stood || asked == nil
 		localOnly := errors.Is(asked, replica.ErrNotHandedOver)
 		if errors.Is(asked, replica.ErrNotPaired) {
 			return d.EraseRetired()
@@ -36,10 +41,14 @@ func Retire(ctx context.Context, d *driver.Driver) (*membership.Member, error) {
 			return nil, asked
 		}
 		pause, cancel := context.WithTimeout(ctx, retireAgain)
+		stays := false
 		err := d.Await(pause, func(c *core.Core) bool {
-			return isOut(c) || localOnly && c.Replica.Acks.WithoutBrowsers().LocalOnly() == 0
+			stays = stood && !c.Replica.Retiring()
+			return stays || isOut(c) || localOnly && c.Replica.Acks.WithoutBrowsers().LocalOnly() == 0
 		})
-		if cancel(); err == nil && asked == nil {
+		if cancel(); stays {
+			return nil, driver.ErrStays
+		} else if err == nil && asked == nil {
 			return d.EraseRetired()
 		}
 		switch {

@@ -3,6 +3,7 @@ package storage
 import (
 	"maps"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -23,6 +24,18 @@ const (
 	keptTime = "20060102T150405.000Z"
 )
 
+// The owner may keep files of his own in the folder, so only a whole name says that a file is the device's.
+var (
+	atticFileName = regexp.MustCompile(`^` + AtticPrefix + `-?\d{8,}T\d{6}Z-[0-9a-f]{16}$`)
+	keptFileName  = regexp.MustCompile(`^` + KeptPrefix + `-?\d{8,}T\d{6}\.\d{3}Z\.(db|backup|damaged|damaged-tail)$`)
+)
+
+// IsAtticFile reports whether a name in the folder is that of an attic file.
+func IsAtticFile(name string) bool { return atticFileName.MatchString(name) }
+
+// IsKept reports whether a name in the folder is that of something which was set aside.
+func IsKept(name string) bool { return keptFileName.MatchString(name) }
+
 // AtticFileName returns the name that an attic file has in the folder.
 func AtticFileName(name string) string { return AtticPrefix + filepath.Base(name) }
 
@@ -38,7 +51,7 @@ func SealedName(earlier string) string {
 
 // IsEarlier reports whether a name is an earlier store's.
 func IsEarlier(name string) bool {
-	return strings.HasPrefix(name, KeptPrefix) && strings.HasSuffix(name, EarlierSuffix)
+	return IsKept(name) && strings.HasSuffix(name, EarlierSuffix)
 }
 
 // Expired picks, from the names in a folder, those of what was set aside and whose time is up. timed is given a stamp for
@@ -46,8 +59,8 @@ func IsEarlier(name string) bool {
 func Expired(names []string, timed func(stamps []string) (expired []string)) (earlier, others []string) {
 	together := map[string][]string{}
 	for _, name := range names {
-		stamp, ok := strings.CutPrefix(strings.TrimSuffix(name, filepath.Ext(name)), KeptPrefix)
-		if _, err := time.Parse(keptTime, stamp); ok && err == nil {
+		stamp := strings.TrimPrefix(strings.TrimSuffix(name, filepath.Ext(name)), KeptPrefix)
+		if _, err := time.Parse(keptTime, stamp); IsKept(name) && err == nil {
 			together[stamp] = append(together[stamp], name)
 		}
 	}

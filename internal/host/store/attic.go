@@ -23,8 +23,8 @@ func (f *Folder) AtticRoom() int64 { return f.Space(f.dir).ForAttic() }
 func (f *Folder) Attic() (names []string, err error) {
 	entries, err := os.ReadDir(f.dir)
 	for _, e := range entries {
-		if name, ok := strings.CutPrefix(e.Name(), storage.AtticPrefix); ok {
-			names = append(names, name)
+		if storage.IsAtticFile(e.Name()) {
+			names = append(names, strings.TrimPrefix(e.Name(), storage.AtticPrefix))
 		}
 	}
 	return names, err
@@ -50,7 +50,7 @@ func (f *Folder) RemoveFromAttic(names ...string) (err error) {
 func (f *Folder) RemoveKept() error {
 	entries, err := os.ReadDir(f.dir)
 	for _, e := range entries {
-		if strings.HasPrefix(e.Name(), storage.KeptPrefix) {
+		if storage.IsKept(e.Name()) {
 			err = errors.Join(err, os.Remove(f.path(e.Name())))
 		}
 	}

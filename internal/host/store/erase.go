@@ -4,7 +4,6 @@ import (
 	"errors"
 	"os"
 	"slices"
-	"strings"
 
 	"keystead.example/keystead/internal/host/storage"
 )
@@ -40,5 +39,5 @@ func (f *Folder) finishErasing() error {
 func (f *Folder) wasCutShort() bool { return f.has(erasingName) && !f.HasVault() }
 
 func isStoreFile(name string) bool {
-	return slices.ContainsFunc([]string{fileName, tailName, storage.AtticPrefix, storage.KeptPrefix}, func(own string) bool { return strings.HasPrefix(name, own) })
+	return slices.Contains([]string{fileName, stagedName, tailName}, name) || storage.IsAtticFile(name) || storage.IsKept(name)
 }

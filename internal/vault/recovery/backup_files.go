@@ -15,6 +15,8 @@ type BackupFile struct {
 	Modified int64     `cbor:"3,keyasint"` // in nanoseconds
 	Backup   bool      `cbor:"4,keyasint,omitempty"`
 	Label    Inventory `cbor:"5,keyasint,omitzero"` // of an export
+	// Kept marks an export that was found in the way and kept. Nothing shows what it holds.
+	Kept bool `cbor:"6,keyasint,omitempty"`
 }
 
 var filesKey = []byte("written files")

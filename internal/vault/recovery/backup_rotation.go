@@ -18,6 +18,30 @@ type Rotation struct {
 	Last    int64     `cbor:"3,keyasint,omitempty"`
 	Trouble string    `cbor:"4,keyasint,omitempty"`
 	Files   []Rotated `cbor:"5,keyasint,omitempty"` // oldest first
+	// Latest names the file of which Last is the time, and Frontier is its label's. Notes of release 0.8.0 have neither.
+	Latest   string       `cbor:"6,keyasint,omitempty"`
+	Frontier []format.Ref `cbor:"7,keyasint,omitempty"`
+	// Apart says that the folder has been on another file system than the vault, since it was last set.
+	Apart bool `cbor:"8,keyasint,omitempty"`
+	// Former has the folders that were set before, oldest first.
+	Former []string `cbor:"9,keyasint,omitempty"`
+}
+
+// maxFormer is how many earlier folders are remembered.
+const maxFormer = 32
+
+// Folders returns the earlier folders, and then the present one if there is one.
+func (r Rotation) Folders() []string {
+	if r.Folder == "" {
+		return slices.Clone(r.Former)
+	}
+	return append(slices.Clone(r.Former), r.Folder)
+}
+
+// MovedTo returns the notes with which another folder begins.
+func (r Rotation) MovedTo(dir string, signer format.DeviceID) Rotation {
+	former := slices.DeleteFunc(r.Folders(), func(earlier string) bool { return earlier == dir })
+	return Rotation{Folder: dir, Signer: signer, Former: former[max(len(former)-maxFormer, 0):]}
 }
 
 // Rotated is one file in that folder.
@@ -42,6 +66,14 @@ func (au *Auditor) Rotation() (r Rotation) {
 
 // SetRotation stores it.
 func (au *Auditor) SetRotation(r Rotation) { au.tx.Put(kv.Meta, rotationKey, format.Encode(r)) }
+
+// EditsOutside counts the edits in the history that a backup with some frontier lacks.
+func (au *Auditor) EditsOutside(frontier []format.Ref) (count int) {
+	for _, author := range au.local.Graph.Authors() {
+		count += au.local.Graph.EditsOutside(author, history.Of(frontier, author))
+	}
+	return count
+}
 
 // Supersedes reports whether one backup has all of another, and this device has too.
 func (au *Auditor) Supersedes(own, later, earlier Inventory) bool {

@@ -3,6 +3,7 @@ package recovery
 import (
 	"time"
 
+	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/status"
@@ -11,6 +12,7 @@ import (
 // AuditorView is all that the layers above the replica may call of the Auditor.
 type AuditorView interface {
 	BackupSigner() (signer *membership.Member, time int64, err error)
+	EditsOutside(frontier []format.Ref) int
 	Files() []BackupFile
 	HasRecent(now time.Time) bool
 	Lost(going, staying Inventory) Loss

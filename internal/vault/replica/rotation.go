@@ -12,10 +12,18 @@ func (r *Replica) SetBackupFolder(dir string) {
 	if r.Tick(); r.auditor.Rotation().Folder == dir {
 		return
 	}
-	r.auditor.SetRotation(recovery.Rotation{Folder: dir, Signer: r.local.ID})
+	r.auditor.SetRotation(r.auditor.Rotation().MovedTo(dir, r.local.ID))
 	r.backupFolder = dir
 	if r.tx.Mark(txn.Status); dir != "" {
 		r.showSigner()
+	}
+}
+
+// TrustBackupDisk takes the owner's word that the folder is now on the right disk.
+func (r *Replica) TrustBackupDisk() {
+	if kept := r.auditor.Rotation(); kept.Apart {
+		kept.Apart = false
+		r.auditor.SetRotation(kept)
 	}
 }
 

@@ -52,8 +52,8 @@ func life() (steps []step) {
 	commit("an attachment", file, put(kv.Meta, "state", "2"), put(kv.Findings, "empty", ""))
 	add("tidy", func(d *device) error { return d.Tidy() })
 	commit("an import", put(kv.Bodies, "2", strings.Repeat("records ", 40<<10)), put(kv.Meta, "state", "3"))
-	now.attic = []string{"history"}
-	add("fill the attic", func(d *device) error { return d.folder.AddToAttic("history", []byte("history")) })
+	now.attic = []string{historyFile}
+	add("fill the attic", func(d *device) error { return d.folder.AddToAttic(historyFile, []byte(historyFile)) })
 	add("begin erasing", func(d *device) error { d.Erasing(); return nil })
 	commit("erase", erase(file), erase(put(kv.Bodies, "2", "")), put(kv.Meta, "state", "4"))
 	add("scrub", func(d *device) error { return d.ScrubInTurns(txn.AtOnce) })
@@ -79,10 +79,10 @@ func life() (steps []step) {
 	add("drop the earlier store", func(d *device) error { return d.folder.DropEarlier(earlier) })
 
 	third := put(kv.Meta, "keys", "third")
-	now.vault, now.old, now.attic = model{}.with(third), now.vault, []string{"moved"}
+	now.vault, now.old, now.attic = model{}.with(third), now.vault, []string{movedFile}
 	add("move", func(d *device) error { return d.move(third) })
 	now.attic = nil
-	add("empty the attic", func(d *device) error { return d.folder.RemoveFromAttic("moved") })
+	add("empty the attic", func(d *device) error { return d.folder.RemoveFromAttic(movedFile) })
 	now.old = nil
 	add("drop the old vault", func(d *device) error { return d.folder.DropOld() })
 	return steps
@@ -100,7 +100,7 @@ func (d *device) move(writes ...kv.Write) error {
 		d.t.Fatal("the wrong folder is the next")
 	}
 	if err = next.install(nil, writes...); err == nil {
-		err = next.folder.AddToAttic("moved", []byte("moved"))
+		err = next.folder.AddToAttic(movedFile, []byte(movedFile))
 	}
 	if err == nil {
 		err = d.Supplant(next.Store)
@@ -225,3 +225,6 @@ func failsAtWrite(t *testing.T, m *Medium, n int) (reached bool) {
 	survey(t, m).isOneOf(t, when, allowed...)
 	return reached
 }
+
+// These are names as an attic gives them. A folder lists no others.
+const historyFile, movedFile = "20260101T120000Z-0123456789abcdef", "20260102T120000Z-fedcba9876543210"

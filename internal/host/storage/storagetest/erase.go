@@ -11,7 +11,7 @@ func erasureIsWholeOrNotBegun(t *testing.T, m *Medium) {
 	keys, edit := put(kv.Meta, "keys", "next"), put(kv.Log, "1", "an edit")
 	d := create(t, m, put(kv.Meta, "keys", "of the vault that was left"))
 	ok(t, d.move(keys))
-	ok(t, errors.Join(d.Commit([]kv.Write{edit}), d.folder.AddToAttic("file", []byte("erased history")), d.Close()))
+	ok(t, errors.Join(d.Commit([]kv.Write{edit}), d.folder.AddToAttic(historyFile, []byte("erased history")), d.Close()))
 	var crashes []*Medium
 	m.AtWrite = func() error { crashes = append(crashes, m.Copy()); return nil }
 	ok(t, errors.Join(d.folder.Erase(), d.folder.Unlock()))
