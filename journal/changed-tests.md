@@ -1504,3 +1504,13 @@ These await a second reader.
 |---|---|---|
 | `TestADepositThatExpiredUnreadSpeaksForNobody` | After six days the peer must be named as excused, where it had to be unnamed. After eight the sync must still fail | [An old slot speaks for no stale peer](bugs/an-old-slot-speaks-for-a-stale-peer.md). This awaits a second reader |
 | `onlyLate` in `lab/checker` | A file that a lagging device awaits, and whose record a survivor has since deleted, counts under `converged` and not `no_loss` | No survivor can read such a file back, so the checker called it lost. A second reader, who did not write the change, found it sound: the run still fails, and the deletion must have seen the edit. It does not show that the survivor's trash has the bytes |
+
+## Backups and retiring
+
+These await a second reader.
+
+| Test | Change | Why |
+|---|---|---|
+| `TestAFrontierAloneCoversNoCopy` | It compares what would be lost, in place of three verdicts, and has more cases | The verdicts are gone |
+| `TestTheBackupFolder`, "follows changes by itself" | It waits 8 s before it finds the mount point empty | `status` now tells of the missing disk before a pass has failed |
+| The stores' suite, and the transcript `purge_not_final` | Their attic files and the stuck file have names that the product would give | A folder no longer takes any other name for its own |

@@ -659,6 +659,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [A void reserve came back with an acceptance or a move](a-void-reserve-comes-back.md)
 - [A removal took peers back to dead servers, in silence](a-voided-list-strands-peers.md)
 - [A volunteer can send devices to a private address](a-volunteer-can-send-devices-to-a-private-address.md)
+- [A waiting `retire` overrode its cancelling](a-waiting-retire-overrides-its-cancelling.md)
 - [A wake waited for six dials to fail](a-wake-waits-for-six-dials-to-fail.md)
 - [One wrong length kept a salvage from saying that nothing was missing](a-wrong-key-length-adds-a-note.md)
 - [A wrong length of a spare's key made stray entries](a-wrong-key-length-made-stray-spares.md)
@@ -713,6 +714,8 @@ Each of these has the argument why no program could do better, a second reading 
 - [`backup` and `export` ignored a failed flush of the folder](backup-ignores-a-failed-flush.md)
 - [`backup` is silent about a lost earlier version of an attachment, of which `backup verify` warns](backup-is-silent-about-a-lost-earlier-attachment.md)
 - [Automatic backups ended with no word when their device was lost](backups-ended-with-their-device.md)
+- [The backup folder fell hours behind, or stayed empty, and `status` did not say so](backups-fall-behind-unsaid.md)
+- [Backups went to the mount point of a disk that was away](backups-go-to-an-empty-mount-point.md)
 - [`both` refused `--metrics-listen` and `--ws-listen`](both-lacks-two-options.md)
 - [An address that accepted and failed hid a working one](broken-address-hides-a-working-one.md)
 - [A browser that was approved for one vault could read the next in that folder](browser-approval-outlives-its-vault.md)
@@ -797,6 +800,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [Mending a snapshot from its spare stored the plaintext](mending-from-a-spare-stored-plaintext.md)
 - [An app can make a vault whose paper key nobody has seen](mobile-lacks-three-options.md)
 - [Changing `--month-starts` forgot the month's traffic](month-day-forgets-the-traffic.md)
+- [`moved-from` was deleted with edits that the move could not read](moved-from-goes-with-unread-edits.md)
 - [`mv` left a folder whose name begins with a slash](mv-leaves-a-folder-with-a-slash.md)
 - [A nearly full mailbox refused a single password](nearly-full-mailbox-refuses-an-edit.md)
 - [New keys or a newcomer ended the doubt of a sole device that was put back](new-keys-or-a-newcomer-end-a-sole-devices-doubt.md)
@@ -826,6 +830,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [A prompt saved half of a pasted key](prompt-saves-half-a-key.md)
 - [`purge --history` passed for an edit that created the record](purge-history-passes-for-an-edit.md)
 - [Purging a history trashed a record that had outlived a purge](purge-history-trashes-a-record-that-outlived-a-purge.md)
+- [`purge --now` did not name a kept export, or an earlier backup folder](purge-now-omits-files-that-it-wrote.md)
 - [Purging a history confirms a removal that is held later](purging-a-history-confirms-a-removal-that-is-held-later.md)
 - [Rare crossings that lost a value, or showed a wrong one](rare-crossings-that-lost-a-value.md)
 - [A device that knew it was behind gave old passwords in silence](reads-are-silent-while-behind.md)
@@ -836,6 +841,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [A renewal while the peer is away ends a restored device's doubt](renew-with-a-peer-away-ends-the-doubt.md)
 - [Restart did nothing on a first visit](restart-did-nothing-on-a-first-visit.md)
 - [`restore` says that a record is not in the trash, once its path is used again](restore-misses-a-record-whose-path-is-used-again.md)
+- [`retire` and `purge --now` deleted files that were not the device's](retire-deletes-the-owners-files.md)
 - [`retire` never ended once an attachment had been given up](retire-waits-beside-a-lost-attachment.md)
 - [Retiring erases the last copy of a purged attachment](retiring-erases-a-purged-attachment.md)
 - [A revoked token went on working](revoked-token-goes-on-working.md)
