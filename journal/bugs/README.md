@@ -757,6 +757,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [An export omitted old values that the history lists](export-omits-old-values-that-history-lists.md)
 - [Exports altered one-time codes in silence](exports-alter-one-time-codes-in-silence.md)
 - [A generated password that was never used passes for the login](extension-draft-passes-for-the-login.md)
+- [A site covers the chooser and steals the tap](extension-chooser-can-be-covered.md)
 - [A later form replaces the login that waits to be saved](extension-drops-a-login-for-a-pin.md)
 - [The extension offers one account's new password only to another](extension-offers-the-wrong-account.md)
 - [The extension offers to save a site's scrambled copy of a password](extension-saves-a-scrambled-password.md)

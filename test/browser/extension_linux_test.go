@@ -66,7 +66,7 @@ func TestTheExtension(t *testing.T) {
 		s := &surfer{owner: owner{t, b}, b: b, files: files}
 		s.pair(startServers(t, filepath.Join(bin, "keystead-server")))
 		for _, step := range []func(){
-			s.findFields, s.fillALogin, s.fillACode, s.giveStrangersNothing, s.saveANewLogin, s.signInInTwoSteps, s.changeAPassword,
+			s.findFields, s.fillALogin, s.fillACode, s.giveStrangersNothing, s.coverTheChooser, s.saveANewLogin, s.signInInTwoSteps, s.changeAPassword,
 			s.keepWhatWasTyped, s.changeAnotherAccount,
 			s.carryAFile, s.lockOutOfSight, s.stopTheBackground, s.unlockByFingerprint, s.surviveACrash,
 		} {

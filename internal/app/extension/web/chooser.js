@@ -9,10 +9,8 @@ import { findFrames } from "./frames.js";
 import { api } from "./platform.js";
 import { brand, endedScreen, lockedScreen, panel, startingScreen, stoppedScreen } from "./screens.js";
 import { openSession } from "./session.js";
+import { settle } from "./settle.js";
 import { summary } from "./standing.js";
-
-/** A page decides when this window opens, so a tap that comes at once was aimed at something else. */
-const settleMs = 500;
 
 const about = new URLSearchParams(location.search);
 const [tab, frame] = [Number(about.get("tab")), about.get("frame")];
@@ -32,15 +30,6 @@ async function backToSite() {
 async function openVault() {
   await api.tabs.create({ url: api.runtime.getURL("index.html") });
   await closeSelf();
-}
-
-/** @param {HTMLElement} node */
-function settle(node) {
-  node.inert = true;
-  setTimeout(() => {
-    node.inert = false;
-  }, settleMs);
-  return node;
 }
 
 /** @param {SiteForm} form */

@@ -5,11 +5,14 @@ import { api, isAt } from "./platform.js";
 /**
  * @typedef {object} Frame one document, which has a form
  * @property {Wants} wants
- * @property {string} within the origin of the tab's own page
+ * @property {string} within the origin of the tab's own page, or ""
  * @property {(values: Values) => Promise<void>} fill
  */
 
 const changed = () => new Error("the page has changed, or its field does not take that value. Close this window, and tap the field again");
+
+/** A blank window has none. @param {string} address */
+const originOf = (address = "") => (/^https?:/.test(address) ? new URL(address).origin : "");
 
 /** Asks a tab's frames for their forms. @param {number} tab @param {number | undefined} frameId all, if none @param {(frame: Frame) => void} found */
 export function findFrames(tab, frameId, found) {
@@ -31,7 +34,7 @@ export function findFrames(tab, frameId, found) {
       });
     port.onMessage.addListener((message) => {
       if ("filled" in message) answered(message.filled);
-      else if (isAt(sender, message.wants.address)) found({ wants: message.wants, within: URL.parse(sender.tab?.url ?? "")?.origin ?? "", fill });
+      else if (isAt(sender, message.wants.address)) found({ wants: message.wants, within: originOf(sender.tab?.url), fill });
     });
   });
   api.tabs.sendMessage(tab, { callBack: name }, frameId === undefined ? {} : { frameId }).catch(() => {}); // The browser's own pages have no script.

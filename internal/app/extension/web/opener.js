@@ -73,6 +73,5 @@ api.runtime.onMessage.addListener((/** @type {FromSite | FromOwnPage} */ message
 (api.action ?? api.browserAction)?.onClicked.addListener((tab) => openChooser({ tab: `${tab.id}` }));
 api.tabs.onRemoved.addListener((tab) => change((list) => list.filter((u) => u.tab !== tab)));
 api.runtime.onStartup.addListener(startKeeper);
-api.runtime.onInstalled.addListener(({ reason }) =>
-  reason === "install" ? api.tabs.create({ url: api.runtime.getURL("index.html") }) : startKeeper(),
-);
+api.runtime.onInstalled.addListener(({ reason }) => reason === "install" && api.tabs.create({ url: api.runtime.getURL("index.html") }));
+startKeeper(); // No event tells an extension that it has been switched on again.
