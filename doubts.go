@@ -68,6 +68,8 @@ const (
 	DoubtUnapproved  = DoubtReason(status.Unapproved)  // Device waits for approval, and its changes with it
 	DoubtUnvouched   = DoubtReason(status.Unvouched)   // Device was paired through one that was removed here, and may be a thief's
 	DoubtLost        = DoubtReason(status.Lost)        // its store was damaged or put back, and no other device has made that good
+	DoubtUnswept     = DoubtReason(status.Unswept)     // too few mailboxes have been read since a device was removed; Acknowledge with the reason gives that up
+	DoubtSealed      = DoubtReason(status.Sealed)      // what such a device left cannot be opened here, or is too much; likewise
 	DoubtNoHistory   = DoubtReason(status.NoHistory)   // stored edits wait for more history
 	DoubtNoKey       = DoubtReason(status.NoKey)       // or for their key
 	DoubtNewerFormat = DoubtReason(status.NewerFormat) // or for a later release
@@ -166,7 +168,8 @@ func ofEveryRecord(c *core.Core) []status.Lack {
 // leftBehind says what a device that leaves its vault knows of there, and cannot take along. It needs the lock.
 func leftBehind(c *core.Core) []string {
 	return doubtsOf(c, slices.DeleteFunc(status.OfBackup(c.Lacks()), func(l status.Lack) bool {
-		return l.Reason == status.Moved || l.Reason == status.Unpaired // Leaving is what ends those.
+		// Leaving is what ends the first two. A move has a guard of its own for mailboxes that can still be read.
+		return l.Reason == status.Moved || l.Reason == status.Unpaired || l.Reason == status.Unswept && !l.Final
 	})).warnings()
 }
 

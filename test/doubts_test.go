@@ -268,6 +268,8 @@ func testARecoveredDeviceDoesNotForgetThatItIsBehind(t *testing.T) {
 	passed.Store(int64(8 * 24 * time.Hour))
 	w.wantDoubts("a week on, it", w.status(d).Doubts, keystead.DoubtUnopened)
 	w.ok(d.RemoveDevice("laptop"))
+	w.wantDoubts("before it has read the laptop's slots, it", w.status(d).Doubts, keystead.DoubtUnswept)
+	w.fails("its sync", d.Sync(t.Context()), keystead.ErrLocalOnly)
 	w.wantDoubts("alone, it", w.status(d).Doubts)
 }
 

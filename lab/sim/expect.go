@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"keystead.example/keystead/internal/lists"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/membership"
@@ -100,6 +101,9 @@ var facts = map[string]func(*device, *line) string{
 	},
 	"unopened": func(d *device, _ *line) string {
 		return yes(slices.ContainsFunc(d.Core.Lacks(), func(l status.Lack) bool { return l.Reason == status.Unopened }))
+	},
+	"doubts": func(d *device, _ *line) string {
+		return model.List(lists.Map(d.doubts(), func(l status.Lack) string { return string(l.Reason) }))
 	},
 	"left": func(d *device, _ *line) string {
 		left := d.inquiry.Verdict().Left

@@ -91,9 +91,11 @@ func settleHeld(accept bool) func(*device, *line) error {
 	return func(d *device, l *line) error {
 		author := l.optional("")
 		var settled []*model.Write
+		var writers []format.DeviceID
 		known := len(l.model.Revisions)
 		err := d.edit(nil, func(state *records.State, now int64) (records.Draft, error) {
 			var ids []string
+			writers = d.Core.Replica.HeldWriters()
 			for _, v := range state.Held() {
 				if author != "" && baseName(d.Core.Replica.Carried.NameOf(v.Writer)) != author || accept && v.Field == records.FieldPurge {
 					continue
@@ -121,6 +123,9 @@ func settleHeld(accept bool) func(*device, *line) error {
 					write.Discarded = append(write.Discarded, r)
 				}
 			}
+		}
+		if err == nil && !accept && d.Core != nil { // A crash may have fallen in the save.
+			err = d.command(func(c *core.Core) error { return c.Replica.Spurn(writers) })
 		}
 		return err
 	}

@@ -46,7 +46,9 @@ func (a *app) statusCmd() *cobra.Command {
 			return exit.Status(exit.Alarm)
 		case check:
 			// While edits are missing, a peer's word cannot be checked, so that even its own edits count as local-only.
-			missing := slices.ContainsFunc(status.Doubts, func(d keystead.Doubt) bool { return d.Reason != keystead.DoubtUnvouched })
+			missing := slices.ContainsFunc(status.Doubts, func(d keystead.Doubt) bool {
+				return d.Reason != keystead.DoubtUnvouched && d.Reason != keystead.DoubtUnswept // Neither keeps a peer's word from being checked.
+			})
 			if missing && status.LocalOnly == status.Unchecked {
 				return describe.Unshown(status)
 			}

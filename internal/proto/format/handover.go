@@ -26,5 +26,5 @@ func validHandOver(op *Op) bool {
 }
 
 func validSettle(op *Op) bool {
-	return max(len(op.Settled), len(op.After), len(op.Reviewed)) <= MaxMembers
+	return max(len(op.Settled), len(op.After), len(op.Reviewed), len(op.Spurned)) <= MaxMembers
 }

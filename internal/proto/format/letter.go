@@ -65,6 +65,8 @@ type Letter struct {
 	HeldEarlier []Digest `cbor:"42,keyasint,omitempty"`
 	// Outsiders names writers of deposits for which nobody need wait.
 	Outsiders *Outsiders `cbor:"60,keyasint,omitempty"`
+	// Swept is the sender's word on the slots of removed devices.
+	Swept *Swept `cbor:"87,keyasint,omitempty"`
 	// Muster says whether the sender is waiting for its peers after an outage.
 	Muster MusterStage `cbor:"62,keyasint,omitempty"`
 }
@@ -146,7 +148,7 @@ var errOversized = malformed("oversized letter")
 func (l *Letter) checkLimits() error {
 	if len(l.Gossip) > 2*MaxPaired || len(l.Want) > MaxWant || len(l.Marks) > MaxMembers ||
 		len(l.Receipts) > wire.MaxSlots || len(l.Offer) > wire.MaxParts || len(l.Held) > MaxListed ||
-		l.Lacks != nil && len(l.Lacks.Names) > MaxLacks ||
+		l.Lacks != nil && len(l.Lacks.Names) > MaxLacks || l.Swept != nil && len(l.Swept.Writers) > MaxSwept ||
 		l.Outsiders != nil && max(len(l.Outsiders.Seen), len(l.Outsiders.Told)) > MaxOutsiders {
 		return errOversized
 	}

@@ -44,7 +44,8 @@ const (
 	ActsItem ItemKind = iota
 	RevisionsItem
 	ChunkItem
-	PackItem // several small chunks; Item.Last has the first eight bytes of each one's hash
+	PackItem  // several small chunks; Item.Last has the first eight bytes of each one's hash
+	GrantItem // a page with the paper key's share of some grants, which only a sweep reads
 )
 
 // HoldsChunks reports whether an item is no page.

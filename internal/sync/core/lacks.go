@@ -19,6 +19,8 @@ func (c *Core) Lacks() []status.Lack {
 		switch l.Reason {
 		case status.NoHistory: // as with the first parts of a large edit
 			all[i].Coming = behind > 0 && coming == behind
+		case status.Unswept:
+			all[i].Coming = !l.Final && c.Scheduler.IsSweeping()
 		case status.Attachments:
 			all[i].Coming = c.Scheduler.BringsChunks()
 		}

@@ -30,6 +30,8 @@ const (
 
 // Exchange writes and reads one replica's letters.
 type Exchange struct {
+	arriving bool // see DeferSweep
+
 	replica *replica.Replica
 	// Muster goes into those for live paths.
 	Muster format.MusterStage
@@ -64,10 +66,14 @@ type note struct {
 
 // New returns a replica's exchange. Call Begin once the replica has been filled.
 func New(r *replica.Replica, rand io.Reader) *Exchange {
-	return &Exchange{
+	x := &Exchange{
 		replica: r, rand: rand, notes: map[format.DeviceID]*note{}, names: map[named][]byte{},
 		deposited: map[wire.Name][]wire.Mark{}, taken: map[wire.Name]map[wire.PartID]int{}, read: map[wire.Name]bool{},
 	}
+	if r != nil {
+		r.SetPartReader(x.readSealed)
+	}
+	return x
 }
 
 // Begin takes what the replica holds to be no news.
@@ -105,7 +111,7 @@ func (x *Exchange) Letter(purpose format.Purpose) *format.Letter {
 		x.replica.Offers.ListActs(letter)
 	}
 	letter.Lacks, letter.Handovers = x.replica.Offers.Lacks(x.serial), x.replica.Editions.Handovers()
-	letter.Outsiders = x.replica.Strangers.Outsiders()
+	letter.Outsiders, letter.Swept = x.replica.Strangers.Outsiders(), x.replica.Places.Word()
 	return letter
 }
 

@@ -17,6 +17,9 @@ type List struct {
 	tx    *txn.Tx
 
 	carriedEdits []Entry
+	// copied has the originals of the copies in the log, up to a position.
+	copied     map[format.Ref]bool
+	copiedUpTo uint64
 }
 
 // New returns a replica's List.

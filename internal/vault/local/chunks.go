@@ -27,6 +27,7 @@ type ChunkSet struct {
 
 // ChunksView is what the layers above the replica may do with a ChunkSet. None of it changes what is stored.
 type ChunksView interface {
+	Missing() []format.Hash
 	WantsOf(letter *format.Letter) []format.Hash
 	RotateWants()
 	Deferred(h format.Hash) bool

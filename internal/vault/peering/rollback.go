@@ -58,7 +58,7 @@ func (rb *Rollback) Lease() uint64 { return rb.state.Lease }
 const (
 	// era is more counters than years of use take. A restored device leaps to the next even one, which clears the counters
 	// of lost statements that no one has shown yet, and lets a copy tell its leap from mere counting.
-	era = 1 << 26
+	era = format.CounterEra
 	// laterLeap is short, or a busy pair of copies would leave a third more than MaxJump behind.
 	laterLeap = 4 * counterLease
 	// slotLanes is how many slots of one mailbox the copies of a device can spread over.

@@ -140,7 +140,7 @@ func (rj *Rejoiner) HandOver(w Secrets, was ...format.DeviceID) {
 type HandOver struct {
 	*Rejoiner
 	keys           crypt.Keyring // this device's and the previous stores'
-	lostKeys       lostKeys
+	lostKeys       crypt.Keyring // those, and the keys from swept slots
 	PreviousStores map[format.DeviceID]*carried.Store
 	Brought        map[format.DeviceID]*format.Brought
 	// lackedOld are the edits that only a seal can bring as they are, and that the vault lacked before any was attached.
@@ -308,7 +308,7 @@ func (h *HandOver) copyAll() error {
 			continue
 		}
 		data, err := h.openCarriedEdit(o, h.keysFor(o))
-		if waiting[o] = errors.Is(err, crypt.ErrNoKey) && !h.isRubbish(o); waiting[o] && o.Orphan && h.was != nil {
+		if waiting[o] = errors.Is(err, crypt.ErrNoKey); waiting[o] && o.Orphan && h.was != nil {
 			h.carried.NoteUnopenable(o)
 		}
 		if err == nil {

@@ -15,7 +15,7 @@ import (
 
 // metaKey matches the keys of the Meta table: some words, or one of a few and an ID.
 // With any word before an ID, a key of two words could run on into its value. Release 0.5.0 wrote "leads".
-var metaKey = regexp.MustCompile(`(?s)^([a-z]{4,}( [a-z]+)*|(acknowledged|leads|partial|trimmed) .{8,})$`)
+var metaKey = regexp.MustCompile(`(?s)^([a-z]{4,}( [a-z]+)*|(acknowledged|leads|partial|swept|trimmed) .{8,})$`)
 
 // TableOf tells by its contents to which table an entry belongs.
 func TableOf(key, value []byte) (kv.Table, bool) {

@@ -38,6 +38,7 @@ func (r *Replica) enact(acts ...*format.Revision) {
 	}
 	before := r.trust.Roster()
 	r.buildRoster()
+	r.places.NoteEnacted()
 	r.removals.BeginProvisional(before)
 	r.rosterChanged()
 	faulted := map[wire.Key]bool{}
@@ -76,6 +77,7 @@ func (r *Replica) rosterChanged() {
 	r.retryChecks()
 	r.tx.Mark(txn.Records | txn.Upkeep)
 	r.openGrants()
+	r.noteHad()
 	r.listPeers()
 	r.rollback.StartWatching()
 }

@@ -8,6 +8,7 @@ import (
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/mail"
 	"keystead.example/keystead/internal/vault/peering"
+	"keystead.example/keystead/internal/vault/status"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -72,7 +73,11 @@ func (r *Replica) TakeOwn(m *Mail) {
 }
 
 // Acknowledge silences a finding until it recurs. For `restored` it is also the owner's word that no other copy is in use.
+// In place of an ID it takes the reason of a doubt that a sweep has raised, and gives that up.
 func (r *Replica) Acknowledge(id string) error {
+	if r.giveUp(status.Reason(id)) {
+		return nil
+	}
 	if f := r.findings.Get(id); f != nil && f.Kind == findings.Restored && f.Devices[0] == r.local.ID {
 		r.rollback.Disown()
 	}

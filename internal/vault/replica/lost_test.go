@@ -8,27 +8,49 @@ import (
 	"keystead.example/keystead/internal/vault/replica"
 	"keystead.example/keystead/internal/vault/replica/replicatest"
 	"keystead.example/keystead/internal/vault/servers"
+	"keystead.example/keystead/internal/vault/status"
 )
 
 func TestWhatIsTakenFromARemovedDevicesSlotIsBounded(t *testing.T) {
-	for name, slots := range map[string]*servers.Abandoned{
-		"bytes":     {Taken: 32<<20 - 1},
-		"revisions": {Aside: make([]format.Digest, 4095)},
-	} {
+	for name, taken := range map[string]servers.Share{"bytes": {Bytes: 32<<20 - 1}, "revisions": {Revisions: 4095}} {
 		t.Run(name, func(t *testing.T) {
-			_, d := replicatest.NewVault(t, 2)
-			owner, thief, page := d[0], d[1], &replica.Mail{Letter: new(format.Letter)}
+			_, d := replicatest.NewVault(t, 3)
+			owner, thief, lost := d[0], d[1], d[2]
+			page := &replica.Mail{Letter: new(format.Letter), Sender: thief.Self()}
 			for _, path := range []string{"first", "second"} {
 				thief.Put(path)
 				page.ParsedRevisions = append(page.ParsedRevisions, thief.LastEdit(t))
 			}
 			owner.Removes(thief.ID())
-			slots.Writer, slots.Lost = thief.ID(), true
+			lost.Put("honest")
+			owner.Removes(lost.ID())
+			slots := &servers.Abandoned{Lost: true, Shares: map[format.DeviceID]servers.Share{thief.ID(): taken}}
 			owner.TakeAbandoned(slots, page)
 			owner.Step()
 			owner.ExpectHeld("first")
 			owner.ExpectNo("first")
+
+			owner.TakeAbandoned(slots, &replica.Mail{Letter: new(format.Letter), Sender: lost.Self(), ParsedRevisions: []*format.Revision{lost.LastEdit(t)}})
+			owner.Step()
+			owner.ExpectHeld("first", "honest")
+			givesUp(t, owner, status.Sealed)
 		})
+	}
+}
+
+func hasDoubt(d *replicatest.Device, reason status.Reason) bool {
+	return slices.ContainsFunc(d.Reporter.Lacks(), func(l status.Lack) bool { return l.Reason == reason })
+}
+
+// givesUp wants a doubt, which the owner's word then ends.
+func givesUp(t *testing.T, d *replicatest.Device, reason status.Reason) {
+	t.Helper()
+	if !hasDoubt(d, reason) {
+		t.Fatalf("the doubts are %v, without %s", d.Reporter.Lacks(), reason)
+	}
+	d.World.OK(d.Acknowledge(string(reason)))
+	if d.Step(); hasDoubt(d, reason) {
+		t.Errorf("the doubt %s stays", reason)
 	}
 }
 
@@ -51,7 +73,7 @@ func newGrant(has, lacks *replicatest.Device) *format.Revision {
 func takeLeft(owner, thief *replicatest.Device, pages ...*format.Revision) {
 	slots := &servers.Abandoned{Writer: thief.ID(), Lost: true}
 	for _, rev := range pages {
-		owner.TakeAbandoned(slots, &replica.Mail{Letter: new(format.Letter), ParsedRevisions: []*format.Revision{rev}})
+		owner.TakeAbandoned(slots, &replica.Mail{Letter: new(format.Letter), Sender: thief.Self(), ParsedRevisions: []*format.Revision{rev}})
 		owner.Step()
 	}
 }
@@ -67,7 +89,17 @@ func TestALostDevicesKeyOpensItsEditAndIsNotKept(t *testing.T) {
 	}
 }
 
-func TestAThiefsUselessGrantLeavesNoDoubt(t *testing.T) {
+func TestALostDevicesEditWaitsForAGrantThatIsReadLater(t *testing.T) {
+	owner, thief, grant, edit := leftUnderANewKey(t)
+	takeLeft(owner, thief, edit)
+	if !hasDoubt(owner, status.NoKey) {
+		t.Error("an edit with no key raises no doubt")
+	}
+	takeLeft(owner, thief, grant)
+	owner.ExpectHeld("left")
+}
+
+func TestAThiefsUselessGrantLeavesOnlyADoubtThatTheOwnerCanEnd(t *testing.T) {
 	for name, spoil := range map[string]func(g *format.Grant, owner format.DeviceID){
 		"rubbish": func(g *format.Grant, _ format.DeviceID) { g.Sealed = make([]byte, len(g.Sealed)) },
 		"to the paper key alone": func(g *format.Grant, owner format.DeviceID) {
@@ -83,6 +115,8 @@ func TestAThiefsUselessGrantLeavesNoDoubt(t *testing.T) {
 			}
 			takeLeft(owner, thief, thief.Forge(grant.Header), edit)
 			owner.ExpectHeld()
+			givesUp(t, owner, status.NoKey)
+			givesUp(t, owner, status.Unswept) // It has no mailbox.
 			if lacks := owner.Reporter.Lacks(); len(lacks) > 0 || owner.CarriedEntries() > 0 {
 				t.Errorf("%d entries wait, with the doubts %v", owner.CarriedEntries(), lacks)
 			}

@@ -78,6 +78,7 @@ func (r *Replica) Take(m *Mail) *peers.Peer {
 	r.review()
 	r.takeChunks(m)
 	r.review()
+	r.noteVouch(m)
 	r.alarms.NoteAsks(p)
 	r.endIntroduction()
 	r.tx.MarkIf(r.state.Joining != nil, txn.Upkeep)

@@ -109,6 +109,8 @@ type Replica struct {
 	backupFolder string
 	askedAs      format.DeviceID // the keys for which askOfRenames has run
 	damage       damage
+	readParts    PartReader
+	vouches      map[format.DeviceID]vouch
 
 	unlocked
 

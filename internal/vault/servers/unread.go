@@ -33,3 +33,18 @@ type StoredUnread struct {
 	// FormerStatements are the last that the folder had heard from its peers by then. Their signatures have been checked.
 	FormerStatements map[format.DeviceID][]byte `cbor:"232,keyasint,omitempty"`
 }
+
+// Sweep is what the sweeps of removed devices' slots have failed to get.
+type Sweep struct {
+	// Unswept says that too few mailboxes have been read, and Missed that their slots have expired meanwhile.
+	Unswept, Missed bool
+	// Sealed counts the writers whose slots could only be copied. Bound says that something was left out.
+	Sealed int
+	Bound  bool
+}
+
+// Sweep returns that.
+func (dp *Unread) Sweep() Sweep {
+	pl := dp.places
+	return Sweep{Unswept: pl.IsUnswept(), Missed: pl.HasMissedSweep(), Sealed: pl.SealedWriters(), Bound: pl.found().Bound}
+}

@@ -16,6 +16,8 @@ type Lack struct {
 	Count int
 	// Coming says that a running round is fetching it. Only package core can tell.
 	Coming bool
+	// Final says that no further reading of mailboxes will bring it.
+	Final bool
 }
 
 // Reason says what is lacking. Backups and programs rely on the values.
@@ -44,6 +46,8 @@ const (
 	NewerFormat     Reason = "newer-format"
 	Attachments     Reason = "attachments"
 	Unmet           Reason = "unmet"
+	Unswept         Reason = "unswept"
+	Sealed          Reason = "sealed"
 )
 
 // Scope says what a lack casts doubt on.
@@ -121,6 +125,10 @@ func (rp *Reporter) Lacks() (all []Lack) {
 	for _, m := range rp.strangers.Unvouched() {
 		add(paired, Lack{Reason: Unvouched, Device: m.ID})
 	}
+
+	sweep := rp.unread.Sweep()
+	add(paired && !joining && sweep.Unswept, Lack{Reason: Unswept, Final: sweep.Missed})
+	add(paired && (sweep.Sealed > 0 || sweep.Bound), Lack{Reason: Sealed, Count: sweep.Sealed})
 
 	unread, rotted := rp.Unread(), rp.basis.RestsOnRot()
 	add(rotted, Lack{Reason: Rotted})

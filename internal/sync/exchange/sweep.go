@@ -1,0 +1,140 @@
+package exchange
+
+import (
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/servers"
+)
+
+// A sweep reads the slots that a box first shows it of keys that are out. A slot that is written again before it has been read is
+// followed, since the new deposit has the same edits. Once it has been read, whatever comes later is a thief's.
+
+func inSlot(slot wire.SlotID) func(wire.Mark) bool {
+	return func(m wire.Mark) bool { return m.Slot == slot }
+}
+
+func (b *Mailbox) isReading(a *servers.Abandoned, slot wire.SlotID) bool {
+	return slices.ContainsFunc(b.abandoned, func(in *inheritance) bool { return in.of == a && in.mark.Slot == slot })
+}
+
+// noteSwept takes such slots from an answer. One that has expired or vanished unread leaves its box unread.
+func (b *Mailbox) noteSwept(a *servers.Abandoned, slots []*wire.Slot) {
+	r, box := b.x.replica, b.path.Channel
+	left, shown := a.Unread[box]
+	slots = slices.DeleteFunc(slices.Clone(slots), func(s *wire.Slot) bool {
+		return len(s.Head) == 0 || shown && !slices.ContainsFunc(left, inSlot(s.ID())) || b.isReading(a, s.ID())
+	})
+	for _, s := range slots { // One head may have the admission with which another's chain begins.
+		r.IsHeirsHead(a, s.Head)
+	}
+	for _, s := range slots {
+		left = slices.DeleteFunc(left, inSlot(s.ID()))
+		if in := b.sweepOf(a, s); in != nil {
+			left, b.abandoned = append(left, s.Mark()), append(b.abandoned, in)
+		}
+	}
+	r.Places.SetUnread(a, box, left)
+}
+
+// sweepOf returns the reading or the copying of a slot, or nil if it needs neither.
+func (b *Mailbox) sweepOf(a *servers.Abandoned, s *wire.Slot) *inheritance {
+	r, in := b.x.replica, &inheritance{head: s.Head, mark: s.Mark(), length: firstRange, of: a}
+	if b.isOwn(s) { // That is read first, by another way. The box is unread until then.
+		if b.inherited == nil {
+			return nil
+		}
+		return in
+	}
+	if r.IsHeirsHead(a, s.Head) {
+		return in
+	}
+	if writer, counter, must := r.SealedWriter(a, s.Head, func(id format.DeviceID) uint64 { return s.Counter - b.offset(id) }); must {
+		in.sealed = r.Places.CopyOf(b.path.Channel, s, writer, counter)
+	}
+	if in.sealed == nil {
+		return nil
+	}
+	return in
+}
+
+// sweptItems returns the pages and chunks that a sweep has yet to fetch of a deposit.
+func (b *Mailbox) sweptItems(in *inheritance) []format.Item {
+	x, o := b.x, in.offer
+	for _, item := range o.items {
+		o.done[item.ID] = o.done[item.ID] || !item.HoldsChunks() && in.of.HasPage(item.ID)
+	}
+	var grants []format.Item
+	if !x.replica.Graph().HoldsAll(o.Stated.Frontier()) {
+		grants = o.pick(func(item format.Item) bool { return item.Kind == format.GrantItem })
+	}
+	needed := slices.Concat(grants, x.NeededPages(o), x.NeededChunks(o, false))
+	if len(needed) > 0 && !x.replica.Places.MayTake(in.of, o.Stated.Device) {
+		return nil
+	}
+	return needed
+}
+
+// endSwept follows the last item of such a slot. If the slot stays unread, the next answer shows it again.
+func (b *Mailbox) endSwept(in *inheritance) {
+	r, a, box := b.x.replica, in.of, b.path.Channel
+	if o := in.offer; o != nil {
+		missing := slices.DeleteFunc(slices.Clone(o.Stated.Frontier()), func(tip format.Ref) bool { return r.HasSwept(a, tip) })
+		if replaced := b.memory().Receipt.Find(in.mark.Slot) != in.mark; in.lacksPage && len(missing) > 0 && (o.Complete || replaced) {
+			return
+		}
+		// An upload that was cut short was promised to nobody, but another mailbox may have the rest.
+		if !o.Complete && len(missing) > 0 {
+			r.Places.NotePartial(a)
+		}
+		r.Places.NoteOpened(r.WriterOf(a, o.Stated.Device).LinkDH, o.Stated.Counter)
+	}
+	r.Places.SetUnread(a, box, slices.DeleteFunc(a.Unread[box], inSlot(in.mark.Slot)))
+}
+
+// lacksRoomFor reports whether an offer may have a chunk that is awaited, and does not fit the disk.
+func (x *Exchange) lacksRoomFor(o *Offer) bool {
+	return o != nil && x.replica.Wanted.WaitsForRoom() && slices.ContainsFunc(o.items, func(item format.Item) bool {
+		named := func(h format.Hash) bool { return slices.Contains(item.Last, briefName(h)) }
+		return item.Kind == format.ChunkItem && x.replica.Chunks.Misses(item.ID) || item.Kind == format.PackItem && slices.ContainsFunc(x.replica.Chunks.Missing(), named)
+	})
+}
+
+// peersFirst is how long a sweep waits for a peer's revisions of a removed device that are not on their way.
+const peersFirst = time.Hour
+
+// DeferSweep says whether a peer's revisions are arriving. Among them may be those that a sweep would find, or word that the owner has spurned their author.
+func (x *Exchange) DeferSweep(arriving bool) { x.arriving = arriving }
+
+// sweepWaits reports whether it is too soon to open a slot. A removed device's revisions may apply if a peer brings them, and a sweep only holds copies.
+func (x *Exchange) sweepWaits(a *servers.Abandoned) bool {
+	hasMore := func(p *replica.Peer) bool {
+		return slices.ContainsFunc(p.Frontier, func(t format.Ref) bool {
+			return !x.replica.Graph().Holds(t) && !x.replica.Roster().Get(t.Author).Paired()
+		})
+	}
+	return x.arriving || x.timeTo(a.At).Abs() < peersFirst && slices.ContainsFunc(x.replica.Peers.All(), hasMore)
+}
+
+// OwesReading reports whether the box must be read again: once for each new sweep, and for the parts of each slot that is copied.
+func (b *Mailbox) OwesReading() bool {
+	if b.unlisted() != nil && !b.Outstanding() || b.relist {
+		b.relist = false
+		return true
+	}
+	sweeps := b.x.replica.Places.Sweeps()
+	if b.sweeps == sweeps {
+		return false
+	}
+	b.sweeps = sweeps
+	return slices.ContainsFunc(b.x.replica.Places.Abandoned(), func(a *servers.Abandoned) bool { return a.Unread[b.path.Channel] == nil })
+}
+
+// OwesWord reports whether this device's head lacks word of what it has swept since.
+func (b *Mailbox) OwesWord() bool {
+	from := b.x.replica.Places.WordFrom()
+	return b.Written() < from && from <= b.x.replica.Rollback.Counter()+1 && b.x.replica.Places.Word() != nil
+}

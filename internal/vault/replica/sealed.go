@@ -1,0 +1,85 @@
+package replica
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/servers"
+)
+
+// PartReader takes the pages and chunks of a copied slot, whose head is open. It reports whether no page was missing.
+type PartReader func(a *servers.Abandoned, s *servers.Sealed, head *Mail) (whole bool)
+
+// SetPartReader gives the one that a recovery uses. Only package exchange knows how parts are sealed.
+func (r *Replica) SetPartReader(read PartReader) { r.readParts = read }
+
+// SealedWriter returns the key that a head claims, if a sweep must copy its slot since it cannot read it.
+// counterOf returns the counter of the slot's statement, if a device wrote it.
+func (r *Replica) SealedWriter(a *servers.Abandoned, head []byte, counterOf func(format.DeviceID) uint64) (key format.PublicKey, counter uint64, must bool) {
+	m, err := r.envelopes.Open(head)
+	if err != nil || a.GivenUp || a.NoCopies || m.Unaddressed || m.Sender.Paired() {
+		return key, 0, false
+	}
+	if m.Sender == nil && r.unread.WasOwnKey(m.Key) { // The folder's earlier store has been handed over.
+		return key, 0, false
+	}
+	if m.Sender == nil {
+		// A head that opens says whose heir its writer is, unless the admissions did not fit.
+		opened := r.envelopes.OpenUnderAnyKeys(head)
+		return m.Key, 0, !r.places.IsHeard(m.Key, 0) && (opened == nil || !r.gate.ShowsDescent(opened))
+	}
+	counter = counterOf(m.Sender.ID)
+	wanted := r.places.IsSwept(a, m.Sender) && !r.places.IsSpurned(m.Sender.ID) && !r.places.IsHeard(m.Key, counter)
+	return m.Key, counter, wanted && r.envelopes.OpenSentBy(m.Sender, head) == nil
+}
+
+// openSealed holds the edits in the copies. No key of the paper's is kept, since it would open every later deposit.
+// A copy that is still being fetched stays. One that the paper key does not open is of no use here, and leaves the doubt of a bound.
+func (r *Replica) openSealed(paper *crypt.Device) {
+	a, copies, heads := &servers.Abandoned{Lost: true}, r.places.Sealed(), map[*servers.Sealed]*Mail{}
+	for _, s := range copies {
+		o, err := paper.Link.OpeningKey().Open(r.places.HomeSecret(), r.places.SealedHead(s))
+		if m := (&Mail{Key: o.Sender}); err == nil && m.Parse(r.local.Vault, o.Version, o.Letter) == nil && m.Stated != nil && r.readParts != nil {
+			r.findHeirs(a, m.ParsedActs)
+			heads[s] = m
+		}
+	}
+	var unopened []*servers.Sealed
+	read, cut := map[*servers.Sealed]bool{}, map[format.PublicKey]bool{}
+	for _, s := range copies {
+		m := heads[s]
+		if m == nil {
+			unopened = append(unopened, s)
+			continue
+		}
+		// The owner has asked for whatever is there, and it is only held. So a writer that nothing admits is read too.
+		if m.Sender = r.WriterOf(a, m.Claimed()); m.Sender == nil {
+			m.Sender = &membership.Member{ID: m.Claimed(), Identity: &format.Identity{LinkDH: m.Key}}
+		} else if m.Sender.LinkDH != m.Key || !isSignedHead(m) {
+			unopened = append(unopened, s)
+			continue
+		}
+		r.TakeAbandoned(a, m)
+		whole := r.readParts(a, s, m)
+		if read[s] = s.IsWhole() || !r.places.IsCopying(); read[s] {
+			wasCut, seen := cut[s.Writer]
+			cut[s.Writer] = !whole && (wasCut || !seen)
+		}
+	}
+	r.places.DropSealed(func(s *servers.Sealed) bool { return read[s] || slices.Contains(unopened, s) })
+	for _, s := range unopened {
+		if s.Listed {
+			r.places.NoteBound()
+		}
+	}
+	for _, s := range copies {
+		if read[s] && cut[s.Writer] {
+			r.places.NoteBound()
+		}
+		if read[s] && !slices.ContainsFunc(r.places.Sealed(), func(o *servers.Sealed) bool { return o.Writer == s.Writer }) {
+			r.places.NoteHeard(s.Writer, heads[s].Stated.Counter) // The recovery's own sweep must not copy the slot again.
+		}
+	}
+}
