@@ -73,7 +73,10 @@ func (d *device) put(target, value string) error {
 func (d *device) open(l *line) error {
 	return d.edit(nil, func(state *records.State, _ int64) (records.Draft, error) {
 		r, err := state.Get(l.word())
-		d.form = r
+		d.form, d.formShown = r, map[string][]string{}
+		for field := range r.Fields {
+			d.formShown[field] = model.Shown(state, r.Path, field)
+		}
 		return records.Draft{}, err
 	})
 }
@@ -81,7 +84,7 @@ func (d *device) open(l *line) error {
 // save sets a field in the version that open noted.
 func (d *device) save(l *line) error {
 	field, noted := l.word(), &model.Write{Path: d.form.Path, Value: l.word()}
-	noted.Replaces = l.model.Seen([]string{d.form.Fields[field]})
+	noted.Replaces = l.model.Seen(d.formShown[field])
 	return d.edit(noted, func(state *records.State, now int64) (records.Draft, error) {
 		return edit.Put(state, now, d.random, edit.Change{Path: d.form.Path, Set: map[string]string{field: noted.Value}, Base: d.form.Version})
 	})

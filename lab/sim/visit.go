@@ -23,14 +23,16 @@ func (d *device) visit(l *line) error {
 
 // syncThen runs a round, and then the rest of a command in the same process. then may be nil.
 func (d *device) syncThen(limit time.Duration, then func(*core.Core) error) error {
-	if d.Core == nil {
-		d.start()
-		defer d.exit()
+	stopped := d.Core == nil
+	d.start()
+	err := d.syncOnce(limit)
+	if err == nil && then != nil {
+		err = d.command(then)
 	}
-	if err := d.syncOnce(limit); err != nil || then == nil {
-		return err
+	if stopped { // A deferred call would run after a failed check too, and could hide that behind another.
+		d.exit()
 	}
-	return d.command(then)
+	return err
 }
 
 // syncOnce waits as rounds.Sync does, and holds the device to the product's verdict. A verdict that falls short is no error here.
