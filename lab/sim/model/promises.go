@@ -43,7 +43,9 @@ func (mo *Model) CheckVouched(d *Device, r *Revision, before *Holdings) {
 			return
 		}
 	}
-	if mo.mayReadBack(d, r, before) && !removed(d.ID) {
+	// A restored device's own slot has what it had checked and stored before, under its own signature.
+	forgot := mo.Copied[d.ID] && mo.Ever[d.ID].Has(r)
+	if (forgot || mo.mayReadBack(d, r, before)) && !removed(d.ID) {
 		return
 	}
 	copyHad := func(o *Device) bool { return o != d && o.ID == d.ID && (o.Disk.Had.Has(r) || o.Disk.Acts.Has(r)) }
