@@ -98,7 +98,12 @@ func (v *Vault) Put(changes ...Change) (Edit, error) {
 		return "", err
 	}
 	in := lists.Map(changes, func(c Change) edit.Change { return edit.Change(c) })
-	return v.draft(func(s *records.State, now int64) (records.Draft, error) { return edit.Put(s, now, rand.Reader, in...) })
+	return v.draft(func(s *records.State, now int64) (records.Draft, error) {
+		if err := checkExpiries(s, changes...); err != nil {
+			return records.Draft{}, err
+		}
+		return edit.Put(s, now, rand.Reader, in...)
+	})
 }
 
 // Add saves a new record. If one outside the trash has that path, it fails with ErrExists and changes nothing.
@@ -109,6 +114,9 @@ func (v *Vault) Add(path string, fields map[string]string) (Edit, error) {
 	return v.draft(func(s *records.State, now int64) (records.Draft, error) {
 		if r, err := s.Get(path); err == nil && !r.Trashed {
 			return records.Draft{}, fmt.Errorf("record %q %w", path, ErrExists)
+		}
+		if err := checkExpiries(s, Change{Path: path, Set: fields}); err != nil {
+			return records.Draft{}, err
 		}
 		return edit.Put(s, now, rand.Reader, edit.Change{Path: path, Set: fields})
 	})

@@ -2,7 +2,9 @@ package keystead
 
 import (
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"keystead.example/keystead/internal/device/driver"
@@ -35,7 +37,7 @@ type Side struct {
 //
 // A record with a conflict fits at each of its addresses, with only the values that were saved for that one. Let the owner
 // choose from its Sides. ConflictsAt would give the other sites' values too. Once an address has been chosen, what was
-// saved only for the other is still left out.
+// saved only for the other is still left out. A record that is Crossed has "on-request" added to its rule.
 func (v *Vault) Logins(address string) ([]Record, error) { return v.logins(address, false) }
 
 // HTTPLogins is Logins for HTTP's own authentication, where Logins is for a form. A record's rules may allow only one of the two.
@@ -61,6 +63,25 @@ func checkRules(changes ...Change) error {
 			if err := site.Check(name, value); err != nil {
 				return fmt.Errorf("%w rule for %q: %w", ErrInvalid, c.Path, err)
 			}
+		}
+	}
+	return nil
+}
+
+// checkExpiries refuses to give a login an expiry that is no time, which would silently let it be filled in for good.
+// In a record with no address, and in a card or the like, that field is only a note.
+func checkExpiries(s *records.State, changes ...Change) error {
+	for _, c := range changes {
+		if value := c.Set[site.FieldExpires]; value == "" || site.Governs(site.FieldExpires, value) {
+			continue
+		}
+		fields := map[string]string{}
+		if r, err := s.Get(c.Path); err == nil && !r.Trashed {
+			fields = r.Fields
+		}
+		isNew := fields[site.FieldExpires] != c.Set[site.FieldExpires]
+		if maps.Copy(fields, c.Set); isNew && fields["category"] == "" && site.RulesOf(fields).HasAddress() {
+			return fmt.Errorf("%w rule for %q: %q must be a time, such as 2030-01-02T00:00:00Z", ErrInvalid, c.Path, site.FieldExpires)
 		}
 	}
 	return nil
@@ -110,6 +131,9 @@ func (v *Vault) publicLogins(logins []records.Login) []Record {
 	shared := v.sharedDoubts()
 	return lists.Map(logins, func(l records.Login) Record {
 		r := v.wholeRecord(l.Record, shared)
+		if r.Crossed = l.Crossed; r.Crossed { // An app that knows only the rules for filling must ask too.
+			r.Fields[site.FieldRule] = strings.TrimSpace(r.Fields[site.FieldRule] + " " + site.OnRequest)
+		}
 		r.Mixed, r.SavedFor, r.Sides = l.Mixed, l.SavedFor, lists.Map(l.Sides, func(side records.Side) Side {
 			of := v.publicValue(side.Of)
 			return Side{side.Fields, of.Device, of.Time}

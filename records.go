@@ -46,6 +46,9 @@ type Record struct {
 	// Mixed says that the conflict is between the logins of several sites. Fields and Sides have only what was saved for
 	// the address that was asked for. Save a new password as a new record, since an edit would replace the others' too.
 	Mixed bool `json:"mixed,omitempty"`
+	// Crossed says that the address was added on one device while a secret was changed on another, so that nobody has put the two
+	// together. Fill it in only once the owner has chosen it. Saving either again ends that. Only Logins gives it.
+	Crossed bool `json:"crossed,omitempty"`
 	// SavedFor is the host whose login this is. Only SiblingLogins gives it.
 	SavedFor string `json:"saved_for,omitempty"`
 	// Held names the fields that have a held value, which may be newer than the one in Fields.

@@ -243,8 +243,8 @@ type Exported struct {
 	Doubts Doubts `json:"doubts,omitempty"`
 	// Warnings say that in words, and name the attachments that were left out. They hold no secret. Show them to the owner.
 	Warnings []string `json:"warnings"`
-	// Losses name the records that an entry cannot show as they are: those in conflict, and those with
-	// earlier attachments. They hold no secret. Show them to the owner too.
+	// Losses name the records that an entry cannot show as they are: those in conflict, those whose values are of several sites,
+	// and those with earlier attachments. They hold no secret. Show them to the owner too.
 	Losses []string `json:"losses,omitempty"`
 }
 
@@ -290,7 +290,7 @@ func (x *exportSurvey) begin(s *records.State) []driver.Stepper {
 // addTo follows the last step.
 func (x *exportSurvey) addTo(out Exported, skipMissing bool, read func(path string, f transfer.NamedFile, w io.Writer) error) (Exported, error) {
 	entries := x.entries.Result()
-	out.Losses = exportLosses(x.conflicts.Result(), x.earlier.Result())
+	out.Losses = exportLosses(entries, x.conflicts.Result(), x.earlier.Result())
 	out.Entries = lists.Map(entries, func(e transfer.Entry) Entry {
 		return Entry{
 			Path: e.Path, Fields: e.Fields, Archived: e.Archived, Trashed: e.Trashed,
@@ -319,9 +319,17 @@ func (x *exportSurvey) addTo(out Exported, skipMissing bool, read func(path stri
 	return out, nil
 }
 
-func exportLosses(conflicts []records.Conflict, earlier []transfer.EarlierFile) (losses []string) {
+func exportLosses(entries []transfer.Entry, conflicts []records.Conflict, earlier []transfer.EarlierFile) (losses []string) {
 	for _, path := range slices.Compact(lists.Map(conflicts, func(c records.Conflict) string { return c.Path })) {
 		losses = append(losses, fmt.Sprintf("%q is in conflict, and the export shows one side as if it were sure; resolve it first", path))
+	}
+	for _, e := range entries {
+		if e.Withheld != nil {
+			losses = append(losses, withheldLoss(e.Path, e.Withheld))
+		}
+		if e.Crossed != nil && !e.Trashed {
+			losses = append(losses, fmt.Sprintf("%q is exported as if it were sure, though %s", e.Path, crossedLoss(e.Crossed)))
+		}
 	}
 	for _, f := range earlier {
 		losses = append(losses, fmt.Sprintf("%q: the export leaves out an earlier attachment %q, which only the history has", f.Path, f.Name))

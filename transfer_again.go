@@ -36,6 +36,9 @@ func (done *Imported) describeMatched(review transfer.Review, in []transfer.Entr
 		if m.LeftOut != nil {
 			warn("%q keeps its own %s; the file's is left out, since it was purged here and the item has not changed since", m.Path, quotedList(m.LeftOut))
 		}
+		if m.Unarchived {
+			warn("%q stays in the archive, where nothing fills it in, though the file now has it in use", m.Path)
+		}
 		if m.Moved {
 			warn("%q stays where it is, though the file now has it as %q", m.Path, in[m.Index].Path)
 		}

@@ -152,6 +152,7 @@ To understand today's design, start with these:
 | | [import-export](import-export.md) | other password managers' files |
 | | [rules-for-filling](rules-for-filling.md) | keeping each product's rules against filling |
 | | [a-later-export](a-later-export.md) | what a second import may change |
+| | [items-kept-whole](items-kept-whole.md) | importing a login whole; edits that cross; who becomes a twin |
 | Testing | [simulator](simulator.md) †, [simulated-links](simulated-links.md), [simulated-turns](simulated-turns.md), [long-runs](long-runs.md) | the simulator, and what it found |
 | | [a-model-of-every-command](a-model-of-every-command.md) | judging the merge by a model that shares none of it |
 | | [virtual-clock](virtual-clock.md) | the library's tests on a virtual clock, and what they still catch |

@@ -19,9 +19,6 @@ import (
 // misses the offer to save it, or the browser is stopped first.
 const GeneratedFolder = "generated"
 
-// draftRule keeps a password that the site may have refused from git, and from any form until the owner chooses it.
-const draftRule = site.OnRequest + " " + site.FormsOnly
-
 // leastLength is the shortest password that a page's field can ask for.
 const leastLength = 8
 
@@ -125,7 +122,7 @@ func (c Chooser) Generate(f Form) (string, error) {
 		length = min(length, f.Longest)
 	}
 	password, err := passgen.Password(passgen.Options{Length: length})
-	typed := Typed{Address: f.Address, Login: f.Login, Password: password, Folder: GeneratedFolder, rule: draftRule}
+	typed := Typed{Address: f.Address, Login: f.Login, Password: password, Folder: GeneratedFolder, rule: site.DraftRule}
 	if err = cmp.Or(err, typed.Check()); err != nil {
 		return "", err
 	}
@@ -138,7 +135,7 @@ func isDraft(r keystead.Record) bool {
 			return false
 		}
 	}
-	return strings.HasPrefix(r.Path, GeneratedFolder+"/") && r.Fields[site.FieldRule] == draftRule && len(r.Conflicts)+len(r.Attachments) == 0
+	return strings.HasPrefix(r.Path, GeneratedFolder+"/") && r.Fields[site.FieldRule] == site.DraftRule && len(r.Conflicts)+len(r.Attachments) == 0
 }
 
 // Save puts what was typed in the choice's record, or with no choice in a new one. Its draft then goes to the trash.

@@ -17,11 +17,12 @@ import (
 	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/app/passkey"
 	"keystead.example/keystead/internal/app/totp"
+	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/site"
 )
 
 // ExtraField begins the names of the fields that KeePassXC-Browser fills into a page's further inputs.
-const ExtraField = "KPH: "
+const ExtraField = records.ExtraPrefix
 
 // Place is what asks for a login. A record's rules may depend on all of its address.
 type Place struct {
@@ -102,6 +103,8 @@ func RecordDoubt(r keystead.Record, used func(field string) bool) string {
 	switch {
 	case slices.ContainsFunc(r.Conflicts, bears):
 		return "conflict"
+	case r.Crossed:
+		return "new address"
 	case len(r.Doubts) > 0:
 		return cmp.Or(marks[r.Doubts[0].Reason], "may be outdated")
 	}

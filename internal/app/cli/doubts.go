@@ -72,4 +72,15 @@ func (a *app) warnOfConflicts(r keystead.Record, fields ...string) {
 			console.Warn("%q has another %s from another device (see `keystead conflicts`)", r.Path, conflict)
 		}
 	}
+	if slices.Contains(r.Conflicts, keystead.FieldState) {
+		console.Warn("%q was deleted on one device while another changed or imported it (see `keystead conflicts`)", r.Path)
+	}
+}
+
+// warnIfCrossed says why a site is not given a login unasked.
+func warnIfCrossed(r keystead.Record) {
+	if r.Crossed {
+		console.Warn("%q got this address on one device and a new secret on another, so it is not filled in unasked; "+
+			"if they belong together, `keystead set` the address again", r.Path)
+	}
 }

@@ -71,6 +71,9 @@ func (a *app) gitGet(c gitlogin.Credential) error {
 	}); err != nil {
 		console.Warn("cannot note which login git was given: %v", err)
 	}
+	if i := slices.IndexFunc(logins, func(l gitlogin.Login) bool { return l.Crossed }); !ok && i >= 0 {
+		warnIfCrossed(logins[i].Record)
+	}
 	if ok {
 		a.warnOfNewer(l.Record)
 		a.warnOfConflicts(l.Record, gitFields...)

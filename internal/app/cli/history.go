@@ -138,7 +138,7 @@ func (a *app) resolveCmd() *cobra.Command {
 			for _, c := range conflicts {
 				switch {
 				case names.Same(c.Path, arg) && names.Same(cmp.Or(field, c.Field), c.Field):
-					id, err := a.pickValue(c, keep, reveal)
+					id, err := a.pickSide(c, conflicts, choices, keep, reveal)
 					if err != nil {
 						return err
 					}
@@ -151,7 +151,8 @@ func (a *app) resolveCmd() *cobra.Command {
 				return exit.WithHint(exit.Reword(keystead.ErrNotFound, "%q names no conflict", arg), "`keystead conflicts` lists them")
 			}
 		}
-		return hintChanged(save(a, ops.Resolve, choices, "resolve", "resolved "+prose.Count(len(choices), "conflict")))
+		settled := slices.DeleteFunc(conflicts, func(c keystead.Conflict) bool { return chosenIn(c, choices) == "" })
+		return hintChanged(save(a, ops.Resolve, choices, "resolve", "resolved "+prose.Count(len(settled), "conflict")))
 	})
 	fieldFlag(cmd, &field, "")
 	revealFlag(cmd, &reveal)
@@ -164,6 +165,33 @@ const minIDPrefix = 6
 
 func hasID(v keystead.Value, prefix string) bool {
 	return len(prefix) >= minIDPrefix && strings.HasPrefix(v.ID, prefix)
+}
+
+// chosenIn returns the ID of the value of a conflict that is among some choices, or "".
+func chosenIn(c keystead.Conflict, choices []keystead.Choice) string {
+	for _, choice := range choices {
+		if choice.Base == c.Version && slices.ContainsFunc(c.Values, func(v keystead.Value) bool { return hasID(v, choice.ID) }) {
+			return choice.ID
+		}
+	}
+	return ""
+}
+
+// pickSide is pickValue, but asks once for all the fields of an imported login or passkey, which share their IDs.
+func (a *app) pickSide(c keystead.Conflict, all []keystead.Conflict, choices []keystead.Choice, keep string, reveal bool) (string, error) {
+	if id := chosenIn(c, choices); id != "" {
+		return id, nil
+	}
+	var along []string
+	for _, other := range all {
+		if other.Path == c.Path && other.Field != c.Field && len(c.Values) > 1 && other.Values[0].ID == c.Values[0].ID {
+			along = append(along, other.Field)
+		}
+	}
+	if along != nil {
+		console.Say("the %s of %q is chosen together with its %s", c.Field, c.Path, strings.Join(along, ", "))
+	}
+	return a.pickValue(c, keep, reveal)
 }
 
 // pickValue returns the ID of the value that keep names, or that the owner picks.

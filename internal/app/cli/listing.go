@@ -105,6 +105,7 @@ func (a *app) listLogins(address string, long bool) error {
 		}
 	}
 	for i := range logins {
+		warnIfCrossed(logins[i])
 		logins[i].Fields, logins[i].Sides = nil, nil
 	}
 	return a.listRecords(logins, long, "no login is for that site")

@@ -1,6 +1,7 @@
 package exporter
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"io"
@@ -31,13 +32,16 @@ const AutofillCaveat = "locking the vault and removing a device cannot reach thi
 // The app knows none of the rules for filling, so it gets no address or login that one of them limits. The losses name those.
 func AutofillLogins(all []keystead.Entry, now time.Time) (logins []keystead.Entry, losses []string) {
 	for _, e := range all {
-		if kinds.Of(e.Fields["category"], true) != kinds.Login {
-			continue
-		}
 		addresses, dropped := openAddresses(e.Fields)
+		user, hasNoSite := cmp.Or(e.Fields["username"], e.Fields["email"]), addresses == nil && dropped == 0
 		_, noCodes := totp.Parse(e.Fields["totp"])
 		switch {
-		case addresses == nil && dropped == 0 && e.Fields["username"] == "" && noCodes != nil: // a bare secret, such as a script's
+		case hasNoSite && kinds.Of(e.Fields["category"], true) != kinds.Login: // With an address, a browser is given it whatever its kind.
+			continue
+		case hasNoSite && user == "" && noCodes != nil: // a bare secret, such as a script's
+			continue
+		case e.Fields[site.FieldRule] == site.DraftRule:
+			losses = append(losses, fmt.Sprintf("%q is left out, since it is a generated password that the site may not have taken", e.Path))
 			continue
 		case isWithheld(e.Fields, now) || addresses == nil && dropped > 0:
 			losses = append(losses, fmt.Sprintf("%q is left out, since the app could not keep its rules for filling", e.Path))
@@ -45,7 +49,7 @@ func AutofillLogins(all []keystead.Entry, now time.Time) (logins []keystead.Entr
 		case dropped > 0:
 			losses = append(losses, fmt.Sprintf("%q goes without the addresses that have a rule, which the app could not keep", e.Path))
 		}
-		fields := map[string]string{"username": e.Fields["username"], "password": e.Fields["password"]}
+		fields := map[string]string{"username": user, "password": e.Fields["password"]}
 		for i, address := range addresses {
 			fields[addressField(i)] = address
 		}
@@ -105,6 +109,8 @@ func openAddresses(fields map[string]string) (open []string, dropped int) {
 	for _, name := range slices.Sorted(maps.Keys(fields)) {
 		address, way := fields[name], fields[name+site.MatchSuffix]
 		switch {
+		case address != "" && site.IsPattern(name):
+			dropped++
 		case !site.IsField(name) || address == "":
 		case site.Rules{name + site.MatchSuffix: {way}}.NarrowsAddresses() || way == "" && site.HasWildcard(address):
 			dropped++

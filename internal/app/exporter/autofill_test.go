@@ -19,7 +19,11 @@ func TestAnAutofillCopyHasNothingThatARuleLimits(t *testing.T) {
 		want  string
 		named bool
 	}{
-		{set{"notes": "n", "pin": "1", "url pattern": "b", "url match": "domain", "totp": "no key!"}, plain, false},
+		{set{"notes": "n", "pin": "1", "url match": "domain", "totp": "no key!"}, plain, false},
+		{set{"url pattern": "b"}, plain, true},
+		{set{"url": "", "url pattern": "b", "username": "ann"}, gone, true},
+		{set{"email": "ann@a.example"}, "map[password:p url:a.example username:ann@a.example]", false},
+		{set{"fill rule": "on-request forms-only"}, gone, true},
 		{set{"fill rule": "never"}, gone, true},
 		{set{"fill rule": "http-auth-only"}, gone, true},
 		{set{"fill rule": "unheard-of"}, gone, true},
@@ -34,7 +38,8 @@ func TestAnAutofillCopyHasNothingThatARuleLimits(t *testing.T) {
 		{set{"url match": "never", "url2": "b.example"}, "map[password:p url:b.example]", true},
 		{set{"url3": "c.example"}, "map[password:p url:a.example url2:c.example]", false},
 		{set{"KeePassXC-Browser Settings": `{"Deny": ["forum.a.example"]}`}, gone, true},
-		{set{"category": "card"}, gone, false},
+		{set{"category": "card"}, plain, false},
+		{set{"category": "card", "url": "", "username": "ann"}, gone, false},
 		{set{"url": ""}, gone, false},
 		{set{"url": "", "username": "ann"}, "map[password:p username:ann]", false},
 	} {

@@ -15,7 +15,7 @@ func withCode(address string) []keystead.Entry {
 func TestCSVKeepsAOneTimeAddressAsItIs(t *testing.T) {
 	const address = "otpauth://totp/Acme:ann@example.org?secret=JBSWY3DPEHPK3PXPJBSWY3DPEE&issuer=Acme"
 	var file strings.Builder
-	if err := (exporter.CSV{}).Write(&file, withCode(address)); err != nil || !strings.HasSuffix(file.String(), ",,"+address+"\n") {
+	if err := (exporter.CSV{}).Write(&file, withCode(address)); err != nil || !strings.HasSuffix(file.String(), ",,"+address+",\n") {
 		t.Errorf("the file is %q (%v)", file.String(), err)
 	}
 }

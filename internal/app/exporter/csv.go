@@ -23,8 +23,8 @@ var (
 // guardColumn names the cells of its row that were guarded.
 const guardColumn = "KeysteadGuarded"
 
-// rulesColumn has, as JSON, a record's further addresses and its rules for filling. A file has it only if that or a folder
-// needs it, since it also tells the importer that a title is a path.
+// rulesColumn has, as JSON, a record's further addresses and its rules for filling. It also tells the importer that the file is Keystead's
+// own, so a file with no guardColumn always has it.
 const rulesColumn = "KeysteadRules"
 
 // CSV writes one row for each record outside the trash.
@@ -35,9 +35,7 @@ type CSV struct {
 
 func (c CSV) Write(w io.Writer, entries []keystead.Entry) error {
 	rows := [][]string{csvColumns}
-	withRules := slices.ContainsFunc(entries, func(e keystead.Entry) bool {
-		return !e.Trashed && (csvRules(e.Fields) != nil || !c.Guard && strings.Contains(e.Path, "/"))
-	})
+	withRules := !c.Guard || slices.ContainsFunc(entries, func(e keystead.Entry) bool { return !e.Trashed && csvRules(e.Fields) != nil })
 	if c.Guard {
 		rows[0] = append(slices.Clip(rows[0]), guardColumn)
 	}

@@ -192,8 +192,10 @@ func version(id kp.UUID, title string, fields map[string]string, created, modifi
 	for _, key := range slices.Sorted(maps.Keys(KDBXFields)) {
 		put(key, take(KDBXFields[key]), key == "Password")
 	}
-	for n := 2; fields["url"] != "" && rest["url"+strconv.Itoa(n)] != ""; n++ {
-		put(KDBXExtraURL+"_"+strconv.Itoa(n-1), take("url"+strconv.Itoa(n)), false)
+	for _, name := range slices.Sorted(maps.Keys(rest)) {
+		if key := kdbxAddressKey(name); key != "" && rest[name] != "" {
+			put(key, take(name), false)
+		}
 	}
 	if otp := KDBXOneTimeCode(rest["totp"]); otp != "" {
 		put("otp", otp, true)
@@ -217,6 +219,24 @@ func version(id kp.UUID, title string, fields map[string]string, created, modifi
 		put(key, rest[name], true)
 	}
 	return e
+}
+
+// kdbxAddressKey returns the key under which KeePass's apps look for a further address, such as KP2A_URL_2 for "url3", or "".
+func kdbxAddressKey(field string) string {
+	number, _ := strings.CutPrefix(field, "url")
+	if n, err := strconv.Atoi(number); err == nil && n >= 2 && field == "url"+strconv.Itoa(n) {
+		return KDBXExtraURL + "_" + strconv.Itoa(n-1)
+	}
+	return ""
+}
+
+// KDBXAddressField returns the field that an export has put under such a key. For a key that another program added it is "url".
+func KDBXAddressField(key string) string {
+	n, _ := strconv.Atoi(strings.TrimPrefix(key, KDBXExtraURL+"_"))
+	if field := "url" + strconv.Itoa(n+1); kdbxAddressKey(field) == key {
+		return field
+	}
+	return "url"
 }
 
 // reserved names, beside the standard fields. KeePassXC would prefer a "TOTP Seed" that an

@@ -11,6 +11,7 @@ import (
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/kdbx"
 	"keystead.example/keystead/internal/app/totp"
+	"keystead.example/keystead/internal/vault/site"
 )
 
 // KDBXLosses says what KDBX would not carry exactly, in lines that are safe to print.
@@ -67,6 +68,9 @@ func misreadings(e keystead.Entry) (lines []string) {
 		lines = append(lines, fmt.Sprintf(replaced, e.Path, "its title"))
 	}
 	for _, name := range slices.Sorted(maps.Keys(e.Fields)) {
+		if isUnread := site.IsPattern(name) || site.IsField(name) && name != "url" && kdbxAddressKey(name) == ""; isUnread && e.Fields[name] != "" && !e.Trashed {
+			lines = append(lines, fmt.Sprintf("%q: KeePass takes %q for no address, and does not fill the login in there", e.Path, name))
+		}
 		if KDBXAlters(name, e.Fields[name]) {
 			lines = append(lines, fmt.Sprintf(replaced, e.Path, fmt.Sprintf("%q", name)))
 		}

@@ -3,7 +3,9 @@ package importer
 import (
 	"errors"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
 )
 
 // The FIDO Alliance's Credential Exchange Format (CXF) 1.0 has accounts, which have items, which have credentials.
@@ -11,6 +13,12 @@ import (
 // isCXF also knows the drafts, which named the exporter otherwise, so that they are refused by name.
 func isCXF(doc object) bool {
 	return doc.has("version", "accounts") && (doc.has("exporterRpId") || doc.has("exporter"))
+}
+
+// isCXFAccount knows one account with no header, which is how phones' apps hand it over.
+func isCXFAccount(doc object) bool {
+	items := doc.children("items")
+	return doc.has("id") && len(items) > 0 && mostly(items, func(o object) bool { return o.has("credentials") })
 }
 
 // cxfItemID tells items apart. An item's own ID need only be unique in its account.
@@ -25,9 +33,14 @@ func (r *reader) cxf(doc object) error {
 	}
 	r.writer = "CXF " + cleanName(doc.text("exporterRpId"))
 	accounts, err := doc.list("accounts")
-	if err != nil {
-		return err
+	if err == nil {
+		err = r.cxfAccounts(accounts)
 	}
+	r.unread(doc, "accounts", "version")
+	return err
+}
+
+func (r *reader) cxfAccounts(accounts []object) error {
 	folders := cxfFolders{}
 	for _, account := range accounts {
 		if err := r.cxfCollections(folders, account.peek("id"), nil, account.children("collections")); err != nil {
@@ -46,7 +59,6 @@ func (r *reader) cxf(doc object) error {
 		}
 		r.unread(account, "items", "collections")
 	}
-	r.unread(doc, "accounts", "version")
 	return nil
 }
 
@@ -98,8 +110,8 @@ func (r *reader) cxfItem(o object, account string, folders cxfFolders) error {
 		}
 	}
 	further := r.cxfCredentials(it, credentials)
-	it.Created = it.time("created", o.text("creationAt"))
-	it.Modified = it.time("modified", o.text("modifiedAt"))
+	it.Created = it.cxfTime("created", o.text("creationAt"))
+	it.Modified = it.cxfTime("modified", o.text("modifiedAt"))
 	it.add("tags", strings.Join(o.texts("tags"), ", "))
 	it.rest("", o)
 	if err := r.finish(it); err != nil {
@@ -113,6 +125,23 @@ func (r *reader) cxfItem(o object, account string, folders cxfFolders) error {
 		}
 	}
 	return nil
+}
+
+const (
+	// appleEpoch is 2001 in Unix time. On Apple's systems 1Password adds it to dates that are in Unix time already.
+	appleEpoch = 978307200
+	// windowsEpoch is 1601, which Google writes for no date.
+	windowsEpoch = "-11644473600"
+)
+
+func (it *item) cxfTime(name, text string) time.Time {
+	if text == windowsEpoch {
+		return time.Time{}
+	}
+	if n, err := strconv.ParseInt(text, 10, 40); err == nil && isFuture(time.Unix(n, 0)) && !isFuture(time.Unix(n-appleEpoch, 0)) {
+		text = strconv.FormatInt(n-appleEpoch, 10)
+	}
+	return it.time(name, text)
 }
 
 // cxfPlace puts an item in the first of its collections, and names the others.

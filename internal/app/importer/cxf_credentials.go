@@ -30,17 +30,21 @@ func cxfOrder(c object) int {
 	return map[string]int{"basic-auth": -1, "custom-fields": 1}[c.peek("type")]
 }
 
-// cxfCredentials reads an item's credentials. A record has one passkey, so it returns an item for each further one.
+// cxfCredentials reads an item's credentials. A record has one passkey and one login, so it returns an item for each further one.
 func (r *reader) cxfCredentials(it *item, credentials []object) (further []*item) {
 	slices.SortStableFunc(credentials, func(a, b object) int { return cxfOrder(a) - cxfOrder(b) })
+	var logins cxfLogins
 	for _, c := range credentials {
-		kind := cleanName(c.text("type"))
+		kind, into := cleanName(c.text("type")), it
 		it.category = cmp.Or(it.category, cxfCategories.name(kind))
 		switch kind {
 		case "basic-auth":
-			it.add("username", r.cxfValue(c, "username"))
-			it.add("password", r.cxfValue(c, "password"))
-			it.closeLogin() // A second login's name must not go with this one's password.
+			if into = logins.next(it, cxfUser(c)); into != it {
+				further = append(further, into)
+			}
+			into.add("username", r.cxfValue(c, "username"))
+			into.add("password", r.cxfValue(c, "password"))
+			into.closeLogin()
 		case "passkey":
 			r.leave("extensions of passkeys, such as PRF, which are kept but not used", len(c.child("fido2Extensions")) > 0)
 			own, id := it, c.peek(cxfPasskey.id)
@@ -54,7 +58,8 @@ func (r *reader) cxfCredentials(it *item, credentials []object) (further []*item
 				further = append(further, own)
 			}
 		case "totp":
-			it.cxfCode(c)
+			into = logins.withCodeOf(it, cxfUser(c))
+			into.cxfCode(c, it.title)
 		case "ssh-key":
 			if der, err := base64URL(c.peek("privateKey")); err == nil && len(der) > 0 {
 				c["privateKey"] = string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}))
@@ -66,10 +71,10 @@ func (r *reader) cxfCredentials(it *item, credentials []object) (further []*item
 			r.leave("links between items", c.drop("reference"))
 		case "custom-fields":
 			it.closeIfLogin()
-			it.cxfCustomFields(c)
+			logins.takeCodeFrom(it, it.cxfCustomFields(c))
 		}
 		for _, key := range slices.Sorted(maps.Keys(c)) {
-			it.add(cmp.Or(cxfNames[[2]string{kind, key}], key), r.cxfValue(c, key))
+			into.add(cmp.Or(cxfNames[[2]string{kind, key}], key), r.cxfValue(c, key))
 		}
 	}
 	return further
@@ -86,8 +91,8 @@ func (r *reader) cxfValue(c object, key string) string {
 	return field.text("value")
 }
 
-func (it *item) cxfCustomFields(c object) {
-	var stored []string
+// cxfCustomFields returns the names that they get.
+func (it *item) cxfCustomFields(c object) (stored []string) {
 	for _, field := range c.children("fields") {
 		kind := field.text("fieldType")
 		field.drop("id")
@@ -97,16 +102,17 @@ func (it *item) cxfCustomFields(c object) {
 	if stored != nil {
 		it.section(c.text("label"), stored)
 	}
+	return stored
 }
 
 // cxfCode leaves a key that gives no codes in its parts.
-func (it *item) cxfCode(c object) {
+func (it *item) cxfCode(c object, title string) {
 	digits, algorithm := c.peek("digits"), c.peek("algorithm")
 	if algorithm == "steam" {
 		digits, algorithm = "S", ""
 	}
 	label := strings.Trim(c.text("issuer")+":"+c.text("username"), ":")
-	if uri := it.totpURI(cmp.Or(label, cleanName(it.title)), c.peek("secret"), c.peek("period"), digits, algorithm); uri != "" {
+	if uri := it.totpURI(cmp.Or(label, cleanName(title)), c.peek("secret"), c.peek("period"), digits, algorithm); uri != "" {
 		it.add("totp", uri)
 		c.drop("secret", "period", "digits", "algorithm")
 	} else {

@@ -38,7 +38,7 @@ func TestLookalikesAreRefused(t *testing.T) {
 }
 
 func TestUnknownCSVIsReadByItsNames(t *testing.T) {
-	got := mustRead(t, []byte("id,password,group,url,label,login\n1,password,a/b,u,shop,ann\n"), Options{})
+	got := mustRead(t, []byte("id,password,group,url,label,login\n1,password,a/b,u.example,shop,ann\n"), Options{})
 	if e := got.Entries[0]; e.Path != "a/b/shop" || e.Fields["username"] != "ann" || got.Format != "CSV" || len(got.Warnings) != 1 {
 		t.Errorf("got %s", describe(got, nil))
 	}

@@ -15,6 +15,7 @@ import (
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/totp"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/transfer"
 	"keystead.example/keystead/internal/vault/site"
 )
 
@@ -251,6 +252,8 @@ func (it *item) time(name, text string) time.Time {
 	return t
 }
 
+func isFuture(t time.Time) bool { return transfer.IsFuture(t.UnixMilli(), time.Now().UnixMilli()) }
+
 // dateUnchangedPassword is for products that record each change of a password. With none, it is as old as its item.
 func (it *item) dateUnchangedPassword() {
 	if it.passwordSet.IsZero() && !slices.ContainsFunc(it.oldValues, func(old oldValue) bool { return old.field == "password" }) {
@@ -279,6 +282,9 @@ func (r *reader) finish(it *item) error {
 		if _, err := totp.Parse(code); err != nil {
 			it.doubt("%v; it is kept as it is, but gives no codes", err)
 		}
+	}
+	if isFuture(it.Modified) && !it.ours {
+		it.doubt("the file says that it was last changed in %d, so a later export's changes will be conflicts", it.Modified.Year())
 	}
 	it.checkPasskey()
 	it.checkRules()

@@ -51,6 +51,9 @@ func (r *reader) product(doc object, files *archive) error {
 	case isCXF(doc):
 		r.Format = "FIDO Credential Exchange Format"
 		return r.cxf(doc)
+	case isCXFAccount(doc):
+		r.Format, r.writer = "FIDO Credential Exchange Format", "CXF"
+		return r.cxfAccounts([]object{doc})
 	case isOnePassword(doc):
 		r.Format = "1Password 1PUX"
 		return r.onePassword(doc, files)

@@ -67,7 +67,7 @@ func (it *item) keepassAddresses(urls []kdbx.Pair) {
 		switch {
 		case address == "":
 		case it.ours:
-			it.store("url", address)
+			it.store(exporter.KDBXAddressField(s.Key), address)
 		case len(address) > 2 && address[0] == '"' && address[len(address)-1] == '"':
 			it.address(address[1:len(address)-1], site.MatchExact)
 		case strings.Contains(address, "*") && (notSite != nil || !site.HasWildcard(address)):

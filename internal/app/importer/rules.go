@@ -95,9 +95,7 @@ func (it *item) checkRules() {
 		value := it.Fields[name]
 		switch err := site.Check(name, value); {
 		case site.IsField(name):
-			if _, err := site.Parse(value); err != nil && it.Fields[name+site.MatchSuffix] != site.Never {
-				it.doubt("%q is not the address of a site, so the login is not filled in there", name)
-			}
+			it.checkAddress(name, value)
 		case site.IsPattern(name) && err == nil:
 			it.doubt("%q is a pattern, which counts only at the domains that it spells out whole; try it with `keystead search --site`", name)
 		case site.IsPattern(name):
@@ -105,6 +103,21 @@ func (it *item) checkRules() {
 		case err != nil:
 			it.doubt("%v, so the login is not filled in until that is mended", err)
 		}
+	}
+}
+
+// checkAddress warns of an address that other products read more widely than Keystead does.
+func (it *item) checkAddress(name, value string) {
+	saved, err := site.Parse(value)
+	hasScheme, hasPath := strings.Contains(value, "://"), site.Path(value) != ""
+	switch way := it.Fields[name+site.MatchSuffix]; {
+	case way == site.Never:
+	case err != nil:
+		it.doubt("%q is not the address of a site, so the login is not filled in there", name)
+	case !hasScheme && saved.LooksLocal():
+		it.doubt("%q has no scheme, so the login is filled in only by https; if the site uses http, put http:// before it", name)
+	case way == site.MatchPrefix && !hasPath:
+		it.doubt("%q is a prefix that ends in a host's name, so the login is filled in only at that very host", name)
 	}
 }
 

@@ -72,7 +72,7 @@ func isOpenToSearch(field string) bool {
 // isNeverSearched goes by a part of the name, since imports keep passwords, one-time-code keys and passkeys under many.
 func isNeverSearched(field string) bool {
 	name := strings.ToLower(field)
-	return !isOpenToSearch(field) && (strings.Contains(name, "password") || strings.Contains(name, "otp") || strings.Contains(name, "passkey"))
+	return !isOpenToSearch(field) && (strings.Contains(name, "password") || strings.Contains(name, "otp") || strings.Contains(name, "passkey") || field == FieldOffer)
 }
 
 // outsideKeys reports whether any part of a text passes a test. It skips private keys as PEM, OpenSSH and OpenPGP write them.

@@ -18,7 +18,7 @@ func (s *State) SiblingLogins(page site.Page) (out []Login) {
 		first := len(out)
 		for _, r := range s.indexedSites()[sibling.Host()] {
 			if h := s.fillingHeads(r); !listed[r] && h.lends(sibling, page) {
-				l := s.login(r, sibling.Site, h.offeredAt(sibling))
+				l := s.loginAt(r, sibling, h)
 				l.SavedFor, listed[r] = sibling.Host(), true
 				out = append(out, l)
 			}

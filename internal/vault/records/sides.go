@@ -23,6 +23,8 @@ type Login struct {
 	Mixed bool
 	// SavedFor is the host whose login this is, if that is only a sibling of the page's.
 	SavedFor string
+	// Crossed says that one of its secrets was saved without sight of the page's address. See crossed.go.
+	Crossed bool
 }
 
 // Side is a record's fields as the writer of one value in a conflict had them.

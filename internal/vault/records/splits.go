@@ -78,9 +78,8 @@ func (b branches) twinsAddresses(h Heads) (pairs []Heads) {
 // mayHaveMet reports whether c's author may have seen o, although their parents no longer show it. A move and a purge of the
 // history forget parents, and neither leaves a split that it knew of.
 func (h Heads) mayHaveMet(c, o *Change) bool {
-	moved := func(c *Change) bool { return c.Header().Flags&codec.ChangeMoved != 0 }
 	_, tied := c.Find(codec.TieCell(o.Header().Record).Key)
-	return moved(c) && moved(o) || tied && (moved(o) || o.PastErased()) || h.purgedTogether(c, o)
+	return c.isMoved() && o.isMoved() || tied && (o.isMoved() || o.PastErased()) || h.purgedTogether(c, o)
 }
 
 // purgedTogether reports whether one purge of the history has seen two changes. Two purges, made apart, say nothing of a meeting.
@@ -200,6 +199,9 @@ func (s siteSplit) withholds(page site.Site, w Write, h Heads) bool {
 	}
 	w = s.first(w)
 	had := s.hadBy(w)
+	if !w.IsRival() { // The owner saves for the record's own address, whatever an import has set beside that.
+		had = slices.DeleteFunc(had, func(at Write) bool { return at.IsRival() && !at.Dead() })
+	}
 	if some, all := allFit(page, had); some && all {
 		return false
 	}

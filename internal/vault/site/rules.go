@@ -44,6 +44,9 @@ const (
 	FormsOnly    = "forms-only"
 )
 
+// DraftRule keeps a generated password, which the site may have refused, from git, and from any form until the owner chooses it.
+const DraftRule = OnRequest + " " + FormsOnly
+
 var (
 	matches   = []string{MatchDomain, MatchHost, MatchPrefix, MatchExact, Never}
 	ruleWords = []string{Never, OnRequest, NoSubmit, HTTPAuthOnly, FormsOnly}
@@ -138,6 +141,16 @@ const anyMatch = ""
 // Says reports whether FieldRule has a word.
 func (r Rules) Says(word string) bool {
 	return slices.ContainsFunc(r[FieldRule], func(value string) bool { return slices.Contains(Words(value), word) })
+}
+
+// HasAddress reports whether any address or pattern can bring a page.
+func (r Rules) HasAddress() bool {
+	for name, values := range r {
+		if (IsField(name) || IsPattern(name)) && strings.Join(values, "") != "" {
+			return true
+		}
+	}
+	return false
 }
 
 // Blocked lists the addresses at and under which the login is withheld.

@@ -153,6 +153,13 @@ func (s Site) onWeb() bool { return defaultPorts[s.scheme] != 0 }
 // Host returns the site's host, in the spelling of Hosts.
 func (s Site) Host() string { return s.host }
 
+// LooksLocal reports whether the site is of a kind that often has no https: an IP address, a port of its own, or a name in a home network.
+func (s Site) LooksLocal() bool {
+	last := s.host[strings.LastIndexByte(s.host, '.')+1:]
+	return s.port != 0 || last == s.host || '0' <= last[0] && last[0] <= '9' ||
+		slices.Contains([]string{"lan", "local", "home", "internal", "localdomain", "arpa", "box"}, last)
+}
+
 // Server returns the site's scheme, host and port alone.
 func (s Site) Server() Site { return Site{scheme: s.scheme, host: s.host, port: s.port} }
 

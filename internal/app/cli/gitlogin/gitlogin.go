@@ -102,7 +102,9 @@ func (c Credential) Match(r keystead.Record, history []keystead.Value, stored bo
 		if err != nil || saved.Server() != c.Site || side.Fields["password"] == "" || path != "" && l.Scope != "" && !names.AtOrUnder(path, l.Scope) {
 			continue
 		}
-		l.Fields = maps.Clone(side.Fields)
+		if l.Fields = maps.Clone(side.Fields); l.Fields["username"] == "" && l.Fields["email"] != "" {
+			l.Fields["username"] = l.Fields["email"] // as a browser is given
+		}
 		maps.DeleteFunc(l.Fields, func(field, _ string) bool {
 			return (field == FieldExpiry || field == FieldRefreshToken) && l.isAnotherTokens(field)
 		})
@@ -212,7 +214,7 @@ func (c Credential) Ranked(all []Login) []Login {
 
 // Offer returns the login to give git: an expired one only if there is no other. Git asks the owner only if no helper answers.
 func (c Credential) Offer(all []Login) (Login, bool) {
-	all = slices.DeleteFunc(slices.Clone(all), func(l Login) bool { return l.Refused || !agrees(c.Username, l.Fields["username"]) })
+	all = slices.DeleteFunc(slices.Clone(all), func(l Login) bool { return l.Refused || l.Crossed || !agrees(c.Username, l.Fields["username"]) })
 	if len(all) == 0 {
 		return Login{}, false
 	}

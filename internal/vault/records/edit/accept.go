@@ -203,8 +203,9 @@ func (a *accepting) accept(w records.Write, replaces []codec.ChangeID) codec.Cha
 		a.step++
 	}
 	a.last, a.steps[w.Key] = w.Of, a.step
-	h, written := a.Header(w.Of.Header().Record, a.step), w.Of.Header().Time
-	h.Flags, h.Time = codec.ChangeAccepted, min(written, a.Now)
+	h := Repeating(w.Of, a.Header(w.Of.Header().Record, a.step), codec.ChangeAccepted)
+	written := h.Time
+	h.Time = min(written, a.Now)
 	// It must not be shown in place of a later value that it conflicts with.
 	for _, rival := range rivals {
 		if theirs := rival.Of.Header(); theirs.Time > written && !slices.Contains(replaces, rival.Of.ID()) {

@@ -31,6 +31,9 @@ func PurgeHistory(s *records.State, now int64, random io.Reader, versions ...str
 				return err
 			}
 			erasing{e, r, r.Heads(nil), map[codec.ChangeID]uint64{}}.run()
+			if note, isCrossed := s.CrossedNote(r); isCrossed {
+				e.Emit(e.Header(r.ID(), 1), []Staged{Over(r.Heads(nil), note)}, nil)
+			}
 		}
 		e.Chunks = 0 // It adds no attachment.
 		return nil

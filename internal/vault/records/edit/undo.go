@@ -91,10 +91,17 @@ type reverting struct {
 
 	// writes are the values to be shown, and beneath those that were in conflict with them.
 	writes, beneath []Staged
+	rivals          []stagedRival
 	trashed         bool
 	// putBack is what earlier undos have written again, and repeated what this one does.
 	putBack  putBack
 	repeated []codec.Mention
+}
+
+// stagedRival is an import's rival that goes back beneath the record's own value, and the change that had it.
+type stagedRival struct {
+	Staged
+	original *records.Change
 }
 
 func (u *reverting) undoes(w records.Write) bool {
@@ -247,7 +254,11 @@ func (u *reverting) planKey(key string) error {
 	u.writes = append(u.writes, Over(replaced, shown))
 	// An equal value that stays does not stand for one that is put back, since a purge or a removal may yet take it.
 	for _, w := range slices.DeleteFunc(all, func(w records.Write) bool { return staying(w) || w.Same(shown) }).Distinct() {
-		u.beneath = append(u.beneath, Over(replaced, u.repeat(w)))
+		if again := Over(replaced, u.repeat(w)); w.IsRival() {
+			u.rivals = append(u.rivals, stagedRival{again, w.Of})
+		} else {
+			u.beneath = append(u.beneath, again)
+		}
 	}
 	return nil
 }
@@ -326,7 +337,10 @@ func (u *reverting) write(e *Editor) {
 			writes[i].Value = e.FreePath(w.Value, u.r)
 		}
 	}
-	if len(u.beneath) > 0 {
+	for _, w := range u.rivals {
+		e.Emit(Repeating(w.original, e.Header(u.r.ID(), 1), 0), []Staged{w.Staged}, nil)
+	}
+	if len(u.beneath)+len(u.rivals) > 0 {
 		e.Emit(e.Header(u.r.ID(), 1), u.beneath, nil)
 		e.Ticks++
 	}

@@ -149,6 +149,13 @@ func (d *Device) Set(path, field, value string) string {
 	return d.Save(edit.Put(d.State, d.Now, d.Random, edit.Change{Path: path, Set: map[string]string{field: value}}))
 }
 
+// SetAsTwin saves fields to a record that begins with no user's name or kind, as every record of release 0.8.0 did.
+// It is one record with any other that begins so at its path.
+func (d *Device) SetAsTwin(path string, fields map[string]string) string {
+	d.T.Helper()
+	return d.Save(edit.Put(d.State, d.Now, d.Random, edit.Change{Path: path}, edit.Change{Path: path, Set: fields}))
+}
+
 func (d *Device) Remove(path string) string {
 	return d.Save(edit.Delete(d.State, d.Now, d.Random, path))
 }

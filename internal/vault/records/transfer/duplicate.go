@@ -127,6 +127,8 @@ type Matched struct {
 	Files [][sha256.Size]byte
 	// Moved says that the entry has a new path, which the record does not take.
 	Moved bool
+	// Unarchived says that the record is in the archive, as the entry was and no longer is.
+	Unarchived bool
 	// LacksValues is as in Skipped, for a record in the trash.
 	LacksValues bool
 }
@@ -171,7 +173,7 @@ func ReviewImport(s *records.State, entries []Entry) (review Review, err error) 
 			lacks := st.diff.leftOut == nil && same.lacksValues(s, st.Entry)
 			review.Skipped = append(review.Skipped, Skipped{i, strings.Clone(s.ShownPath(r)), lacks, allFilesOf(r.Heads(nil))})
 		}
-		if st.record != nil && (st.outcome != Duplicate || st.diff.moved || st.diff.leftOut != nil) {
+		if st.record != nil && (st.outcome != Duplicate || st.diff.moved || st.unarchived() || st.diff.leftOut != nil) {
 			m := matchedOf(i, st, strings.Clone(s.ShownPath(st.record.Merged)))
 			m.LacksValues = st.outcome == Trashed && same.lacksValues(s, st.Entry)
 			review.Matched = append(review.Matched, m)
@@ -187,7 +189,7 @@ func ReviewImport(s *records.State, entries []Entry) (review Review, err error) 
 }
 
 func matchedOf(index int, st *step, path string) Matched {
-	m := Matched{Index: index, Path: path, Moved: st.diff.moved, LeftOut: st.diff.leftOut, AfterPurge: st.diff.afterPurge}
+	m := Matched{Index: index, Path: path, Moved: st.diff.moved, Unarchived: st.unarchived(), LeftOut: st.diff.leftOut, AfterPurge: st.diff.afterPurge}
 	labels := func(cells []codec.Cell) (names []string) {
 		for _, c := range cells {
 			if names = append(names, strings.Clone(codec.Label(c.Key))); c.Key[0] == codec.TagFile {

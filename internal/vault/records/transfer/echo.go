@@ -11,8 +11,7 @@ import (
 func emitEchoes(e *edit.Editor, r *records.Merged, echoes []codec.Cell) {
 	for _, c := range echoes {
 		present := r.Heads(nil).Of(c.Key)
-		h := e.Header(r.ID(), 1)
-		h.Flags, h.Time = codec.ChangeImported|codec.ChangeKept, present[0].Of.Header().Time
+		h := edit.Repeating(present[0].Of, e.Header(r.ID(), 1), codec.ChangeImported|codec.ChangeKept)
 		e.Emit(h, []edit.Staged{e.Keep(present)}, nil)
 	}
 }

@@ -18,7 +18,7 @@ func TestWhatAFollowerBringsReplacesOnlyWhatItSaw(t *testing.T) {
 	for _, path := range []string{"bank", "mail", "gone", "shop", "junk"} {
 		a.Set(path, "password", "first")
 	}
-	b.Set("bank", "username", "ann")
+	b.SetAsTwin("bank", map[string]string{"username": "ann"})
 	recordstest.Meet(thief, a, b)
 	next := recordstest.Moved(t, 20, recordstest.Former(a.State))
 	recordstest.Equal(t, "the writer of a moved value", slices.DeleteFunc(recordstest.Must(next.History("bank")), func(v records.Value) bool { return v.Value != "ann" })[0].Earlier, "d3")

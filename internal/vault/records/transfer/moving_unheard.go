@@ -89,7 +89,7 @@ func (m *mover) object(all objections) {
 			h := e.Header(there.ID(), 1)
 			h.Clock = min(max(h.Clock, m.lastClock+1), codec.MaxClock)
 			if w.Of != nil {
-				h.Time = w.Of.Header().Time
+				h = edit.Repeating(w.Of, h, 0)
 			}
 			if slices.ContainsFunc(slices.Concat(o.brought, held), func(rival records.Write) bool { return rival.Key == key && rival.Of.Header().Time >= h.Time }) {
 				h.Clock = 1 // Held values are accepted in the order of their clocks, and the last is shown.

@@ -36,6 +36,9 @@ type Entry struct {
 	Archived, Trashed bool
 	History           []Past // oldest first
 	Source            Source
+	// An export names in Withheld the fields whose values it sets apart as another site's, and in Crossed the addresses
+	// that were saved without sight of one of the secrets.
+	Withheld, Crossed []string
 }
 
 // NamedFile is an attachment of an Entry.

@@ -250,8 +250,7 @@ func revive(e *edit.Editor, r revival, lacks func(records.Write) bool) {
 				step++
 			}
 			last = c
-			at := e.Header(id, step)
-			at.Flags, at.Time = old.Flags&codec.ChangeImported, old.Time
+			at := edit.Repeating(c, e.Header(id, step), 0)
 			for _, writes := range revivable(c, h, lacks) {
 				var again []edit.Staged
 				for _, w := range writes {

@@ -1,0 +1,230 @@
+package records
+
+import (
+	"iter"
+	"slices"
+	"strings"
+
+	"keystead.example/keystead/internal/vault/records/codec"
+	"keystead.example/keystead/internal/vault/site"
+)
+
+// Edits to different fields all apply, so a new address from one device meets a new password from another in no conflict.
+// But nobody has put those two together. Until one of them is saved again, a client asks before it gives that site that secret.
+
+// crossing tells which of a record's changes were surely made without sight of each other.
+type crossing struct {
+	s     *State
+	heads Heads
+	// writes has those to the record's addresses, patterns and secrets, replaced ones too, newest first.
+	writes Heads
+	// notes are those of KeyCrossed. A move and a purge of the history forget who had seen what, so they write down the pairs that had crossed.
+	notes Heads
+}
+
+// crossingOf returns nothing for a record whose secrets and addresses all came in one edit, as most did.
+func (s *State) crossingOf(r *Merged) (x crossing, ok bool) {
+	if r.twins == nil && (r.Changes == nil || r.Changes.Next == nil) {
+		return x, false
+	}
+	x.s, x.heads = s, r.Heads(nil)
+	x.notes = x.heads.Of(codec.KeyCrossed)
+	ok = len(x.notes) > 0
+	for _, c := range r.History() {
+		for w := range c.Writes() {
+			if w.Key[0] != codec.TagField || w.IsRival() || !r.Remembers(w) {
+				continue
+			}
+			if name := w.Key[1:]; isFilledSecret(name) || site.IsField(name) || site.IsPattern(name) {
+				x.writes = append(x.writes, w)
+				ok = ok || x.original(c).src.Edit != x.original(x.writes[0].Of).src.Edit
+			}
+		}
+	}
+	return x, ok
+}
+
+// original returns the change that c only carries along, if that is still known, or else c.
+func (x crossing) original(c *Change) *Change {
+	if id, isCopy := c.Repeats(); isCopy && x.s.Change(id) != nil {
+		return x.s.Change(id)
+	}
+	return c
+}
+
+// areApart reports whether neither change's author had seen the other. It is false where the history no longer shows that,
+// since an ordinary login must not be doubted for good once its history has been purged or moved.
+func (x crossing) areApart(a, b *Change) bool {
+	earlier, later := x.original(a), x.original(b)
+	if NewestFirst(earlier, later) < 0 {
+		earlier, later = later, earlier
+	}
+	_, isCopy := earlier.Repeats()
+	if isCopy || earlier.src.Edit == later.src.Edit || x.heads.purgedTogether(earlier, later) {
+		return false
+	}
+	if isLastEdit(earlier) && isLastEdit(later) {
+		return true
+	}
+	seen := map[*Change]bool{later: true}
+	for todo := []*Change{later}; len(todo) > 0; todo = todo[1:] {
+		c := todo[0]
+		if x.original(c).src.Edit == earlier.src.Edit || x.hasLostPast(c, earlier) {
+			return false
+		}
+		for p := range x.s.ParentsOf(c) {
+			if !seen[p] {
+				seen[p], todo = true, append(todo, p)
+			}
+		}
+	}
+	return true
+}
+
+// isLastEdit reports whether a change has the mark of an edit, and no later edit has seen that.
+func isLastEdit(c *Change) bool {
+	mark, ok := c.Find(codec.KeyState)
+	return ok && !mark.Dead() && c.Applied() && mark.Flags&codec.WriteFiller == 0
+}
+
+// hasLostPast reports whether c's author may have seen an earlier change although c's parents do not lead to that.
+// Every edit names the marks of those before it, so its parents are complete only if it has a mark of its own.
+func (x crossing) hasLostPast(c, earlier *Change) bool {
+	h := c.Header()
+	if h.Clock <= earlier.Header().Clock && !c.isMoved() {
+		return false
+	}
+	for id := range h.ParentIDs() {
+		if x.s.Change(id) == nil {
+			return true
+		}
+	}
+	_, isCopy := c.Repeats()
+	_, isMarked := c.Find(codec.KeyState)
+	return c.isMoved() || c.PastErased() || !isMarked && !isCopy
+}
+
+// wereTogether reports whether anybody who saved a secret's value had an address that fits, or saved one in sight of it.
+func (x crossing) wereTogether(secret Write, fits func(Write) bool) bool {
+	for _, saved := range x.writes {
+		if saved.Key != secret.Key || !saved.Same(secret.Cell) {
+			continue
+		}
+		note, isNoted := x.noteOn(saved, fits)
+		replaced := map[string]Heads{} // the addresses that its writer had seen, so far
+		for _, address := range x.writes {
+			if isFilledSecret(address.Key[1:]) || isNoted && isBefore(address, note) || x.areApart(saved.Of, address.Of) {
+				continue
+			}
+			isGone := slices.ContainsFunc(replaced[address.Key], func(by Write) bool { return by.Of.Names(address.Of.id) })
+			if fits(address) && !isGone && !x.wasReplacedFor(saved, address) {
+				return true
+			}
+			if NewestFirst(saved.Of, address.Of) <= 0 {
+				replaced[address.Key] = append(replaced[address.Key], address)
+			}
+		}
+	}
+	return false
+}
+
+// noteOn returns a note which says that a secret had crossed a present address that fits.
+func (x crossing) noteOn(secret Write, fits func(Write) bool) (Write, bool) {
+	for _, note := range x.notes {
+		if isBefore(secret, note) && slices.ContainsFunc(x.writes, func(address Write) bool {
+			return strings.Contains(note.Value, crossedPair(secret, address)) && isBefore(address, note) && !address.Dead() && fits(address)
+		}) {
+			return note, true
+		}
+	}
+	return Write{}, false
+}
+
+// isBefore reports whether a write is among those that a note speaks of.
+func isBefore(w, note Write) bool {
+	return w.Of.isMoved() || !note.Of.isMoved() && NewestFirst(note.Of, w.Of) < 0
+}
+
+// wasReplacedFor reports whether an address's writer had another value in a secret's place already.
+func (x crossing) wasReplacedFor(secret, address Write) bool {
+	return secret.Dead() && slices.ContainsFunc(x.writes, func(by Write) bool {
+		return by.Key == secret.Key && by.Of.Names(secret.Of.id) && NewestFirst(address.Of, by.Of) <= 0 && !x.areApart(by.Of, address.Of)
+	})
+}
+
+// unseen returns the secrets among some present values that were never together with an address that fits.
+func (x crossing) unseen(h Heads, fits func(Write) bool) Heads {
+	return slices.DeleteFunc(slices.Clone(h), func(w Write) bool {
+		return w.Key[0] != codec.TagField || !isFilledSecret(w.Key[1:]) || w.Value == "" || w.IsRival() || x.wereTogether(w, fits)
+	})
+}
+
+// bringsPage reports whether a write is an address or a pattern that, by itself, would give a page the login.
+func (w Write) bringsPage(page site.Page) bool {
+	if saved, ok := w.address(); ok {
+		return page.Gets(saved)
+	}
+	_, fits := site.Rules{w.Key[1:]: {w.Value}}.Allow(page)
+	return w.bringsPages() && fits
+}
+
+// isCrossed reports whether a page is given a secret that was saved without sight of the page's address.
+func (s *State) isCrossed(r *Merged, page site.Page, l Login) bool {
+	x, ok := s.crossingOf(r)
+	if !ok {
+		return false
+	}
+	given := slices.DeleteFunc(r.Heads(nil), func(w Write) bool {
+		hasIt := func(side Side) bool { return side.Fields[w.Key[1:]] == w.Value }
+		return !hasIt(Side{Fields: l.Fields}) && !slices.ContainsFunc(l.Sides, hasIt)
+	})
+	return len(x.unseen(given, func(w Write) bool { return w.bringsPage(page) })) > 0
+}
+
+// crossedPairs yields each shown secret of a record with each shown address or pattern that was saved without sight of it.
+func (s *State) crossedPairs(r *Merged) iter.Seq2[Write, Write] {
+	return func(yield func(secret, address Write) bool) {
+		x, ok := s.crossingOf(r)
+		if !ok {
+			return
+		}
+		var shown Heads
+		for of := range r.Heads(nil).ByKey() {
+			shown = append(shown, of[0])
+		}
+		for _, address := range slices.DeleteFunc(slices.Clone(shown), func(w Write) bool { return !w.bringsPages() }) {
+			page, err := site.ParsePage(address.Value)
+			fits := func(w Write) bool {
+				return w.Value == address.Value || err == nil && address.isAddress() && w.bringsPage(page)
+			}
+			for _, secret := range x.unseen(shown, fits) {
+				if !yield(secret, address) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// CrossedAddresses names the fields whose addresses or patterns were saved without sight of one of a record's shown secrets.
+func (s *State) CrossedAddresses(r *Merged) (fields []string) {
+	for _, address := range s.crossedPairs(r) {
+		fields = append(fields, strings.Clone(address.Key[1:]))
+	}
+	return slices.Compact(fields)
+}
+
+// crossedPair is a line of KeyCrossed. No field's name has a control character.
+func crossedPair(secret, address Write) string {
+	return "\n" + secret.Key[1:] + "\t" + address.Key[1:] + "\n"
+}
+
+// CrossedNote returns the write that a move or a purge of the history gives a record whose secrets and addresses have crossed.
+func (s *State) CrossedNote(r *Merged) (note codec.Cell, isCrossed bool) {
+	for secret, address := range s.crossedPairs(r) {
+		if pair := crossedPair(secret, address); len(note.Value)+len(pair) <= codec.MaxValue {
+			note.Key, note.Value = codec.KeyCrossed, note.Value+pair
+		}
+	}
+	return note, note.Key != ""
+}
