@@ -276,7 +276,7 @@ func syncCheck(round error) Check {
 	check := Check{Name: "sync", Remedy: RemedySync}
 	switch {
 	case errors.Is(round, ErrUnreached):
-		check.Hint = "mend any server that fails here, or sync while the other device is online"
+		check.Hint = "mend any server that fails here, or sync while the other device is online; if you have set new servers there, set them here too"
 	case errors.Is(round, ErrBehind):
 		check.Hint = "sync again, while the other devices are online; if that does not help, this network may cut off long transfers, so try another"
 	case round == nil || errors.Is(round, ErrLocalOnly):

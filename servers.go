@@ -40,7 +40,7 @@ func (v *Vault) PlanServers(list []byte) (change ServerChange, err error) {
 		}
 		change.Relays, change.Mailboxes = len(next.Relays), len(next.Mailboxes)
 		change.Added, change.Dropped = serversOnlyIn(next, now), serversOnlyIn(now, next)
-		change.Losses = serverLosses(now, next, len(change.Dropped))
+		change.Losses = serverLosses(now, next)
 		return nil
 	})
 	return change, err
@@ -61,11 +61,14 @@ func serversOnlyIn(list, other *serverlist.List) (named []string) {
 	return named
 }
 
-func serverLosses(now, next *serverlist.List, dropped int) (losses []string) {
+func serverLosses(now, next *serverlist.List) (losses []string) {
 	if len(next.Relays)+len(next.Mailboxes) == 0 {
 		return []string{"this list names no server, so your devices would sync only directly"}
 	}
-	if dropped > 0 && dropped == len(now.Relays)+len(now.Mailboxes) {
+	stays := func(s wire.Server) bool { // A new token changes no server.
+		return slices.ContainsFunc(slices.Concat(next.Relays, next.Mailboxes), func(o wire.Server) bool { return o.Addr == s.Addr && o.Key == s.Key })
+	}
+	if all := slices.Concat(now.Relays, now.Mailboxes); len(all) > 0 && !slices.ContainsFunc(all, stays) {
 		losses = append(losses, "this list keeps none of your servers: leave those running until every device has synced")
 	}
 	if len(next.Mailboxes) == 0 && len(now.Mailboxes) > 0 {

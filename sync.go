@@ -62,6 +62,9 @@ type Deposit struct {
 	WithoutAttachments bool `json:"without_attachments,omitempty"`
 	// OverQuota says that the edits, or their attachments, are too large for a mailbox. They pass as the devices sync in turn.
 	OverQuota bool `json:"over_quota,omitempty"`
+	// Stranded names the devices that were last on earlier servers, of which too few have the edits. If those are gone,
+	// such a device needs SetServers with the present list.
+	Stranded []string `json:"stranded,omitempty"`
 }
 
 // LastSync reports on the latest round of Sync, ReceivePush or Doctor since the vault was opened. Before the first it is empty.
@@ -74,7 +77,7 @@ func (v *Vault) LastSync() SyncReport {
 			report.Unheard = append(report.Unheard, peer.Name)
 		}
 		if last.Left != nil {
-			report.Left = &Deposit{Mailboxes: last.Left.Got, Needed: last.Left.Needed, WithoutAttachments: last.FilesWait, OverQuota: last.OverQuota}
+			report.Left = &Deposit{Mailboxes: last.Left.Got, Needed: last.Left.Needed, WithoutAttachments: last.FilesWait, OverQuota: last.OverQuota, Stranded: last.Stranded}
 			if last.LeftUntil != 0 {
 				report.Left.Until = time.UnixMilli(last.LeftUntil).UTC()
 			}

@@ -1514,3 +1514,14 @@ These await a second reader.
 | `TestAFrontierAloneCoversNoCopy` | It compares what would be lost, in place of three verdicts, and has more cases | The verdicts are gone |
 | `TestTheBackupFolder`, "follows changes by itself" | It waits 8 s before it finds the mount point empty | `status` now tells of the missing disk before a pass has failed |
 | The stores' suite, and the transcript `purge_not_final` | Their attic files and the stuck file have names that the product would give | A folder no longer takes any other name for its own |
+
+## Sites
+
+These await a second reader.
+
+| Test | Change | Why |
+|---|---|---|
+| `TestJudge`, "a stale peer beside another" | With no mailbox read, the sync must now wait and fail. With two of three it succeeds as before | [A stale peer may have left an edit](bugs/sites-that-a-sync-forgot.md) |
+| `TestJudge`, "a stale peer on a dead list" | The place is marked as one that the vault has left. Unmarked, the sync must fail | The same |
+| `TestAPeerIsFoundAtAnyRankThatItUses` | Its map has a site in place of a place | Its cases are unchanged |
+| `TestARestoredKeeperDoesNotOutrankAnEditionThatNoMemberShows`, which was expected to fail | `TestAnEditionThatForgetsThePastAnchorsHidesNoLeftEdit` replaces it | The keeper cannot tell, and still signs. [Devices no longer miss an edit](bugs/a-restored-keeper-signs-before-it-has-caught-up.md) for that |

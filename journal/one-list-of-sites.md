@@ -20,6 +20,7 @@ Most of the answer was also guessed from the present peers, so it vanished with 
 | And if they were never this device's peer, or had long been silent, or this disk was put back? | In every site of the week before, too |
 | Which other sites are read? | Those that may have an edit that was never called left: own servers beside a list, the six beside anchors, a silent peer's old list. They fail no sync |
 | A mailbox that has lost data? | It does not count, unless every mailbox of the site has been read |
+| A `stale` peer? | It excuses only a site that the vault has left. Its edition is kept for as long as it states that |
 | Bounds | Eight ended lists and eight ended offers. More that count are a doubt. Secrets are bounded with no doubt, since whatever was called left lies at home too |
 
 ## Options
@@ -38,10 +39,9 @@ A wrong guess: an offer that a peer may have skipped was first dropped as soon a
 ## What it does not do
 
 - No device can name an edition that it has never seen. Without anchors, it keeps a peer's last edition in common and the latest four. An author that is more than that from a reader's picture of it can be missed.
-- After 30 days a peer's edition is given up. That peer is long `stale` by then, and each sync names it.
 - `Depots` still reads the places. It only says how long a round waits for a mailbox that no verdict needs.
 
 ## Cost
 
 `TestCosts` passes with its limits unchanged. `sync` now fails where it had succeeded without an edit: while a peer knows only an ended offer that is out of reach, and after a removal while a site that counts is down.
-The stored state gains four optional keys, and no format on the wire changes.
+The stored state gains five optional keys, and no format on the wire changes.

@@ -349,3 +349,19 @@ func testServersThatComeAndGoCostNoEditAndNoAlarm(t *testing.T) {
 	}
 	c.quiet(all...)
 }
+
+func TestOneSyncAsksAgainIfANewEditionLeavesItStranded(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c := newCommunity(t, 1, 1)
+		d := c.devices(2)[0]
+		c.sync(d)
+		c.stop(c.replaceAll())
+		between := c.edition.Marshal()
+		c.stop(c.replaceAll())
+		c.served.Store(&between)
+		c.answering.Store(new(func() { c.served.Store(new(c.edition.Marshal())) }))
+		if _ = d.Sync(c.context(d)); !c.hasLatest(d) {
+			t.Error("the device stays on an edition whose servers are gone")
+		}
+	})
+}

@@ -23,7 +23,6 @@ The letter gives the kind: **L** lost data or a false "synced", **S** security, 
 - [Damage to both copies of an act or a seal cost more than was in them](a-lost-sector-can-cost-a-sole-device-more.md)
 - [After some 60 renewals, a newcomer is not told that it is suspended](a-newcomer-beyond-the-welcome-is-not-told.md)
 - [While a restored device waits for a gone peer, its other peer shows edits as local-only](a-restored-devices-wait-keeps-its-peer-local-only.md)
-- [A keeper that is put back from a backup signs before it has caught up, and a sync can then miss an edit](a-restored-keeper-signs-before-it-has-caught-up.md)
 - [A removed device under new keys can fail a newcomer's `sync` for a week](a-thief-poses-as-a-stranger.md)
 - [A thief can use up a vault's identities](a-thief-uses-up-the-identities.md)
 - [An accepted value outlives a purge by 0.6.0](an-accepted-value-outlives-a-purge-by-0.6.0.md)
@@ -69,6 +68,10 @@ Each of these has the argument why no program could do better, a second reading 
 
 ## Fixed
 
+- [`sync` succeeded without a left edit, or failed for nothing, as servers changed](sites-that-a-sync-forgot.md)
+- [A remover, or a recovery, did not read every site](a-remover-reads-too-few-sites.md)
+- [A keeper that is put back from a backup signs before it has caught up, and a sync could then miss an edit](a-restored-keeper-signs-before-it-has-caught-up.md)
+- [A keeper whose date was ahead dropped a leaving mailbox, and kept a dead server listed](a-keepers-wrong-clock.md)
 - [What a lost device had left is never read once it is removed](a-lost-devices-left-edit-is-never-read.md)
 - [A device that follows a new paper key forgets to read a removed device's slots](a-follower-forgets-unread-slots.md)
 - [One mailbox could make a device upload without end](a-mailbox-makes-a-device-upload-without-end.md)

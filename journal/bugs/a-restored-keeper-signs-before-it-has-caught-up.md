@@ -1,6 +1,6 @@
 # A keeper that is put back from a backup signs before it has caught up, and a sync can then miss an edit
 
-State: open
+State: fixed
 
 **Found by** a model, on the real programs. The servers' ages were set back in `pool.json`, in place of a week's wait.
 
@@ -19,12 +19,13 @@ The real programs then had the record in 6 of 6 runs, but were stopped before th
 
 **A second fix.** The 20 rounds also ran out on a keeper that reached nobody, as when it is restored to a machine whose network is not yet set up. A round now counts only if some server showed an edition or passed its probe. A pool that has lost every server goes on once a new one has joined.
 
-**What remains.** The keeper still signs the backup's past if it reaches some servers, and hears none with the later edition before the wait ends. It cannot tell that from a true history. `edition.json` is for that case.
+**What remains of the keeper's part.** The keeper still signs the backup's past if it reaches some servers, and hears none with the later edition before the wait ends. It cannot tell that from a true history. `edition.json` is for that case.
 To wait for every member would let one dead server stop all bans and admissions. To wait the 20 rounds after every start would only narrow the case, and would hold up a ban after each upgrade. Neither was built.
 The asking was not measured on a full list.
 
-**Not built.** A device that holds both editions could see that their anchors disagree, and go on counting the earlier one's mailboxes. That would not help one which never had it.
+**The third fix is on the devices,** and ends the missed edit. One that holds both editions sees that the later does not recall the earlier's anchors, keeps that, and counts its eras too.
+The earlier note said that this would not help a device which never had the forgotten edition. But such a device last stated one from before the backup, and its peer counts every era since. So until a device has a peer's later edition, it goes by the one that the peer stated before.
 
 **Tests.** `TestARestoredKeeperAsksItsMembersBeforeItSigns` fails without the wait, and `TestARestoredKeeperCatchesUpByItself` without the question at a registration. They hold the cause, and not the missed edit.
 
-`TestARestoredKeeperThatReachesNoServerSignsNothing` failed before the second fix. `TestARestoredKeeperDoesNotOutrankAnEditionThatNoMemberShows` holds the remainder, and is expected to fail.
+`TestARestoredKeeperThatReachesNoServerSignsNothing` failed before the second fix. `TestAnEditionThatForgetsThePastAnchorsHidesNoLeftEdit` holds the missed edit, and failed before the third. The third was not run on the real programs.

@@ -13,7 +13,9 @@ State: fixed
 **Not chosen.** Telling an expired slot's writer by its counter. Each device's has its own offset of 30 bits, but a restore leaps by up to 27, and the guess would be on the unsafe side.
 Blaming at every reading: a newcomer would then fail for a tablet that was in a drawer before it was paired (`TestASlotThatExpiredBeforeAPairingFailsNoNewcomer`).
 
-**What is left.** The third fix holds only at the vault's present address. Nothing proves who wrote such a head, and at an earlier address a removed device could raise the doubt again and again.
+**At an earlier address.** At first the third fix held only at the vault's present address, since elsewhere a removed device could raise the doubt again and again. But a disk may be put back to before the vault moved.
+Now the sign counts there too, unless that peer's last one is under 35 days old and has not come true. So a removed device can fail each `sync` until the peer next answers, once in that time, and can thereby hide a true sign.
+`TestAPeerThatIsRestoredToAnEarlierAddressIsADoubt` failed before.
 
 **Tests.** `TestADepositThatExpiredUnreadSpeaksForNobody`, `TestAnExpiredSlotOfUnknownOwnerExcusesNobodyUntilItsNextWord` and `TestADeviceThatARestoredPeerHasForgottenKnowsThatItMayBeBehind`. Each failed before.
 

@@ -120,6 +120,9 @@ func warnIfNotLeft(left *keystead.Deposit) {
 	if left.OverQuota {
 		next = "what they lack is too large for a mailbox, so sync there and here in turn, or while both are online"
 	}
+	if len(left.Stranded) > 0 {
+		next = "if the earlier servers are gone, run `keystead servers set` with the present list on " + describe.QuotedNames(left.Stranded)
+	}
 	if left.Mailboxes < left.Needed {
 		console.Warn("this device's edits reached too few mailboxes (%d of the %d needed), so another device may sync without them; %s",
 			left.Mailboxes, left.Needed, next)

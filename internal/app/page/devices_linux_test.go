@@ -24,6 +24,9 @@ func showNoAllClearBesideASilentDevice(s *story) {
 	const overview = `{standing: "paired", devices: [{state: "paired"}], warnings: [%s]}`
 	s.holds(fmt.Sprintf(`window.standing?.summary(`+overview+`).tone === "good"`, ""))
 	s.holds(fmt.Sprintf(`window.standing.summary(`+overview+`).tone === "warning"`, `{kind: "stale"}`))
+	const paths = `{standing: "paired", devices: [{state: "paired"}], paths: [{role: "relay", addr: "r", error: "refused"}, {role: "mailbox", addr: "m", %s}]}`
+	s.holds(fmt.Sprintf(`window.standing.summary(`+paths+`).tone === "good"`, `up: true`))
+	s.holds(fmt.Sprintf(`window.standing.summary(`+paths+`).text === "No server answers"`, `error: "refused"`))
 }
 
 func syncWithLocalOnlyEdits(s *story) {

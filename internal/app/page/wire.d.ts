@@ -219,7 +219,7 @@ interface Actions {
 
   overview: [Nothing, Overview];
   sync: [string, Nothing];
-  "last-sync": [Nothing, { unheard: string[]; left: { mailboxes: number; needed: number } | null }];
+  "last-sync": [Nothing, { unheard: string[]; left: { mailboxes: number; needed: number; stranded?: string[] } | null }];
   doctor: [string, { name: string; ok: boolean; detail: string; hint: string; remedy: string }[]];
   acknowledge: [string, Nothing];
   proof: [string, Nothing];

@@ -40,6 +40,7 @@ type Follower struct {
 	askAt    time.Time
 	pause    time.Duration
 	askedFor time.Duration // the inquiry for which it last did
+	askedOn  uint64        // the edition that it then had
 }
 
 // New opens no connection. The settings for TLS may be nil.
@@ -120,10 +121,12 @@ func (f *Follower) strandedAndDue(c *core.Core) bool {
 	if f.askAt.IsZero() {
 		f.askAt, f.pause = now.Add(strandedFor+rand.N(strandedFor)), 2*strandedFor
 	}
-	if now.Before(f.askAt) && (inquiry == 0 || inquiry == f.askedFor) {
+	// A server may have given an edition from the middle of several moves.
+	edition := c.Replica.Editions.Serial()
+	if now.Before(f.askAt) && (inquiry == 0 || inquiry == f.askedFor && edition == f.askedOn) {
 		return false
 	}
 	f.pause = min(2*f.pause, longestPause)
-	f.askAt, f.askedFor = now.Add(f.pause), inquiry
+	f.askAt, f.askedFor, f.askedOn = now.Add(f.pause), inquiry, edition
 	return true
 }

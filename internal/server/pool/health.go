@@ -19,6 +19,8 @@ const (
 	veteranAge = 7 * day
 	// forgetAfter is how long a server that fails stays listed, and keeps its age.
 	forgetAfter = day
+	// longestGap is the most time between two rounds that counts towards a leaver's week.
+	longestGap = time.Hour
 )
 
 // Report is what a probe found.
@@ -65,6 +67,7 @@ func (j *jury) clearsTheKeeper() bool { return !j.mostFail() && len(j.witnesses)
 
 // Observe takes one round of probes. It reports false if the fault seems to be the keeper's own, and then counts nothing.
 func (p *Pool) Observe(reports map[wire.Key]Report, now time.Time) (believed bool) {
+	p.followClock(now)
 	var probed []*Member
 	var all, vouched, veterans jury
 	for _, m := range p.Members {
@@ -102,6 +105,24 @@ func (p *Pool) Observe(reports map[wire.Key]Report, now time.Time) (believed boo
 		p.retire(probed, now)
 	}
 	return believed
+}
+
+// followClock keeps a step of the keeper's clock from shortening a leaver's week, in which it holds edits that were called left.
+// A long stop looks the same, and only makes that week longer. Nor may a server's failure lie in the future, where it would never end.
+func (p *Pool) followClock(now time.Time) {
+	var step time.Duration
+	if gap := now.Sub(p.Seen); !p.Seen.IsZero() {
+		step = gap - min(max(gap, 0), longestGap)
+	}
+	p.Seen = now
+	for _, m := range p.Members {
+		if !m.Draining.IsZero() {
+			m.Draining = m.Draining.Add(step)
+		}
+		if m.Retired.After(now) {
+			m.Retired = now
+		}
+	}
 }
 
 func (p *Pool) retire(probed []*Member, now time.Time) {

@@ -49,6 +49,8 @@ type Pool struct {
 	Convicted []wire.Key
 	// Doubted counts the rounds in a row in which most servers failed, and enough others answered.
 	Doubted int
+	// Seen is the time of the latest round or registration.
+	Seen time.Time `json:",omitzero"`
 
 	charter *serverlist.List
 	banned  []wire.Key
@@ -123,6 +125,7 @@ func (p *Pool) Admit(r Registration, probed *Report, now time.Time) error {
 	if err != nil {
 		return err
 	}
+	p.followClock(now)
 	old, next := p.Find(r.Key), Member{Joined: now}
 	if old != nil {
 		next = *old

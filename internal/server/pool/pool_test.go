@@ -197,6 +197,35 @@ func TestDrainingLastsAWeekAndNoReplayUndoesIt(t *testing.T) {
 	}
 }
 
+func TestNoStepOfTheClockShortensALeaversWeek(t *testing.T) {
+	w := newWorld(t)
+	leave := w.Find(w.add(2, wire.Mailbox, "")[0]).Registration
+	leave.Time, leave.Leaving = leave.Time.Add(time.Second), true
+	if err := w.Admit(leave, nil, w.now); err != nil {
+		t.Fatal(err)
+	}
+	for _, step := range []time.Duration{10 * day, -10 * day} {
+		w.now = w.now.Add(step)
+		w.rounds(5)
+	}
+	w.rounds(6 * 24 * 60)
+	w.wantRetiring("after six days", leave.Key)
+	if w.rounds(24 * 60); len(w.publish().Mailboxes) != 1 {
+		t.Error("it is still listed after its week")
+	}
+}
+
+func TestAServerThatDiesWhileTheClockIsAheadIsForgottenAfterADay(t *testing.T) {
+	w := newWorld(t)
+	dead := w.add(4, wire.Mailbox, "")[0]
+	w.now = w.now.Add(365 * day)
+	w.rounds(inARow, dead)
+	w.now = w.now.Add(-365 * day)
+	if w.rounds(24*60+1, dead); w.Find(dead) != nil {
+		t.Error("it is still listed")
+	}
+}
+
 func TestAFullPoolStillMakesAnEdition(t *testing.T) {
 	for _, length := range []int{1, 130} {
 		w, random := newWorld(t), rand.New(rand.NewPCG(1, 2))

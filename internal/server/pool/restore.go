@@ -13,6 +13,7 @@ import (
 // The next edition would otherwise undo all that has happened since, and end for good each anchor that the history does not know.
 // A server that the history lacks starts its probation again, since no edition says how old it is.
 func (p *Pool) CatchUp(latest *serverlist.List, now time.Time) {
+	p.followClock(now)
 	before := Pool{Members: p.Members}
 	p.Members = nil
 	for _, role := range []wire.Role{wire.Mailbox, wire.Relay} {

@@ -2,7 +2,6 @@ package servercmd
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -13,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server"
@@ -188,17 +186,6 @@ func TestARestoredKeeperThatReachesNoServerSignsNothing(t *testing.T) {
 	if k.waitOut(t); k.signed.Serial != backedUp.Serial {
 		t.Errorf("it has signed %s", k.signed.Marshal())
 	}
-}
-
-func TestARestoredKeeperDoesNotOutrankAnEditionThatNoMemberShows(t *testing.T) {
-	t.Parallel()
-	o := Options{Role: wire.Mailbox, Key: newKey()}
-	k, _, latest := restoredKeeper(t, publicHalf(o.Key), launch(t, o).entry.Addr)
-	var wrong error
-	if k.waitOut(t); k.signed.Serial > latest.Serial && len(k.signed.Mailboxes) < len(latest.Mailboxes) {
-		wrong = errors.New("it has signed the backup's servers over the later edition")
-	}
-	knownbug.Shows(t, "a-restored-keeper-signs-before-it-has-caught-up", wrong)
 }
 
 // keepElsewhere starts a keeper again, whose charter has its earlier port.

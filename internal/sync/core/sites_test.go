@@ -11,6 +11,7 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server/mailbox"
 	"keystead.example/keystead/internal/sync/tally"
+	"keystead.example/keystead/internal/vault/status"
 )
 
 // town is a rig whose devices take turns, and whose mailboxes can be down.
@@ -20,6 +21,8 @@ type town struct {
 	down map[wire.Key]bool
 	// hung mailboxes neither open nor refuse.
 	hung map[wire.Key]bool
+	// token is what every mailbox demands.
+	token string
 	// stranded says that a device has lately wanted a later edition.
 	stranded bool
 }
@@ -105,7 +108,7 @@ func (w *town) turn(m *member) tally.Verdict {
 		for _, path := range out.Want {
 			switch {
 			case s.IsOpen(path) || w.hung[path.Server.Key]:
-			case path.Role != wire.Mailbox || w.down[path.Server.Key]:
+			case path.Role != wire.Mailbox || w.down[path.Server.Key] || path.Server.Token != w.token:
 				s.Down(path)
 				s.Refused(path)
 			default:
@@ -407,5 +410,81 @@ func TestTooManySitesAreADoubt(t *testing.T) {
 	}
 	if w.turn(d[0]).Reached() || !d[0].Replica.Places.HasUnreadAbandoned() {
 		t.Error("the lists beyond the bound count as read")
+	}
+}
+
+func TestARemoverNeedsTheOnlyServerThatTheLostDeviceOffered(t *testing.T) {
+	w, d := newTown(t, 2, onlyARelay)
+	home := w.mailboxes(1)
+	w.offer(d[1], home...)
+	meet(d...)
+	w.leave(d[1], "bank")
+	w.stop(home...)
+	if w.remove(d[0], d[1]); w.turn(d[0]).Past == nil {
+		t.Error("the server is down, and counts as read")
+	}
+}
+
+func TestNoTimeEndsTheEditionThatAPeerIsOn(t *testing.T) {
+	w, d := newTown(t, 2, plainEdition(3))
+	w.take(w.sign(d[0].Replica.Editions.Servers(), w.withMailboxes(3)), d[0])
+	for range 33 {
+		w.elapsed += 24 * time.Hour
+		w.turn(d[0])
+	}
+	w.leave(d[0], "bank")
+	if w.turn(d[1]); !d[1].has("bank") {
+		t.Error("the peer has not got an edit that was called left")
+	}
+}
+
+func TestANewTokenHoldsForAPeerOnTheEarlierList(t *testing.T) {
+	w, d := newTown(t, 2, plainEdition(1))
+	server := d[0].Replica.Editions.Servers().Mailboxes[0]
+	w.token, server.Token = "new", "new"
+	w.relist(d[0], server)
+	if d[0].put("bank"); !w.turn(d[0]).Reached() || !isLeft(w.turn(d[0])) {
+		t.Error("the sync fails on a mailbox that it has read")
+	}
+}
+
+func TestAnAuthorNamesThePeerWhoseServersAreGone(t *testing.T) {
+	w, d := newTown(t, 2, plainEdition(3))
+	w.stop(d[0].Replica.Editions.Servers().Mailboxes...)
+	next := w.mailboxes(3)
+	w.relist(d[0], next...)
+	d[0].put("bank")
+	if v := w.turn(d[0]); isLeft(v) || !slices.Equal(v.Stranded, []string{"d1"}) {
+		t.Errorf("left: %v; stranded: %v", isLeft(v), v.Stranded)
+	}
+	w.relist(d[1], next...) // That is the step which both devices advise.
+	if w.turns(d[1], d[0]); !w.turn(d[1]).Reached() || !d[1].has("bank") || !w.turn(d[0]).Reached() {
+		t.Error("the advice does not bring them together")
+	}
+}
+
+func TestAStalePeersMailboxesAreReadWhoeverAnswers(t *testing.T) {
+	w, d := newTown(t, 3, plainEdition(3))
+	w.elapsed += 4 * 24 * time.Hour
+	w.leave(d[2], "bank")
+	sync := d[0].Scheduler.Inquire()
+	defer sync.End()
+	if meet(d[0], d[1]); !sync.Answered(d[1].Replica.ID()) || sync.Verdict().Reached() {
+		t.Errorf("the other peer has answered: %v; reached: %v", sync.Answered(d[1].Replica.ID()), sync.Verdict().Reached())
+	}
+}
+
+func TestAPeerThatIsRestoredToAnEarlierAddressIsADoubt(t *testing.T) {
+	w, d := newTown(t, 3, plainEdition(3))
+	restored := d[0].copy()
+	w.remove(d[1], d[2])
+	newcomer := d[1].pair("newcomer")
+	meet(d[0], d[1], newcomer)
+	w.turn(d[0])
+	w.turn(restored)
+	restored.put("bank")
+	w.turn(restored)
+	if w.turn(newcomer); !newcomer.has("bank") && !newcomer.lacks(status.Unopened) {
+		t.Error("it lacks the edit, and has no doubt")
 	}
 }

@@ -57,7 +57,9 @@ func (pl *List) NoteUnopened(p *Peer, counter uint64) {
 }
 
 // NoteForgetful is the same for one that it left after a restore. next is this device's next counter.
-func (p *Peer) NoteForgetful(counter, next uint64) { p.Forgetful, p.ForgetfulAt = counter, next }
+func (p *Peer) NoteForgetful(counter, next uint64, now int64) {
+	p.Forgetful, p.ForgetfulAt, p.ForgetfulWall = counter, next, now
+}
 
 // NoteDeposit says that it has left a statement for this folder, and did not find itself restored.
 func (p *Peer) NoteDeposit() { p.Deposited = true }

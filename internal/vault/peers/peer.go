@@ -167,6 +167,8 @@ type Kept struct {
 	// Forgetful is the counter of such a deposit that it left after a restore, and ForgetfulAt our first counter after that was met.
 	Forgetful   uint64 `cbor:"82,keyasint,omitempty"`
 	ForgetfulAt uint64 `cbor:"83,keyasint,omitempty"`
+	// ForgetfulWall is the time of day then.
+	ForgetfulWall int64 `cbor:"79,keyasint,omitempty"`
 	// Deposited says that it has left a statement for this folder in a mailbox, and so had read one without finding itself restored.
 	Deposited bool `cbor:"300,keyasint,omitempty"`
 	// Outsiders is as in its latest letter.

@@ -32,8 +32,6 @@ type Editions struct {
 }
 
 const (
-	// earlierFor is how long the servers of an edition are kept in use for a peer that is still on it.
-	earlierFor = 30 * local.Day
 	// refetchAfter is the longest wait after a failed fetch.
 	refetchAfter = 15 * time.Minute
 	// anyoneAfter is after how many refresh periods each device fetches, in case the usual one keeps editions back.

@@ -2,7 +2,6 @@ package servers
 
 import (
 	"slices"
-	"time"
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/serverlist"
@@ -61,15 +60,10 @@ func (el *Editions) lacksAny(p *peers.Peer, acts []*format.Revision) bool {
 	return slices.ContainsFunc(acts, func(a *format.Revision) bool { return !el.peers.Confirmed(p, a) })
 }
 
-// MayBeOn reports whether a peer that follows some editions may be on one of them.
-func (el *Editions) MayBeOn(p *peers.Peer, e *Series, i int) bool {
-	expired := func(i int) bool {
-		return i < len(e.Kept)-1 && time.Duration(el.age()-e.Kept[i].Left)*time.Millisecond > earlierFor
-	}
+// mayBeOn reports whether a peer that follows some editions may be on one of them. No time ends that: the peer would
+// still count that edition's mailboxes, and take an old slot there for this device's news.
+func (e *Series) mayBeOn(p *peers.Peer, i int) bool {
 	stated := e.statedBy(p)
-	for expired(stated) {
-		stated++
-	}
 	return i == stated || i > stated && e.recent(i)
 }
 

@@ -31,10 +31,7 @@ func (pl *Places) lapsedOffers(m *membership.Member) (lapsed []lapsedOffer) {
 		if i < 0 {
 			break
 		}
-		// The graph could tell more exactly, but the revisions that it needs may be yet to come by this very server.
-		beforeCut := func(a *format.Revision) bool {
-			return a.Author == m.ID && slices.ContainsFunc(m.CutOf(i).Tips, func(tip format.Ref) bool { return a.Seq < tip.Seq || a.Ref() == tip })
-		}
+		beforeCut := func(a *format.Revision) bool { return a.Author == m.ID && isBeforeCut(a, m.CutOf(i)) }
 		for _, act := range pl.latestOffers(beforeCut) {
 			if own, ok := ownOf(act); ok {
 				lapsed = append(lapsed, lapsedOffer{own, slices.Clone(later)})

@@ -50,7 +50,7 @@ func (pl *Places) EarlierLists() (earlier []EarlierList, outdated func() bool) {
 		for i, edition := range e.Kept[:count] {
 			list := EarlierList{List: withLaterAddresses(edition.List, pl.editions.Servers()), Replaced: replaced, Since: since, Retired: edition.List != latest}
 			list.act, list.keepsAnchors = cmp.Or(replaced, inForce[0]), !list.Retired || !latest.Recalls(edition.List)
-			mayBeOn := func(p *peers.Peer) bool { return mayFollow(p) && pl.editions.MayBeOn(p, e, i) }
+			mayBeOn := func(p *peers.Peer) bool { return mayFollow(p) && e.mayBeOn(p, i) }
 			list.joins = func(p *peers.Peer) bool { return mayBeOn(p) && (list.keepsAnchors || !anchored || since(p) < from) }
 			list.MayUse = func(p *peers.Peer, ahead func(*peers.Peer) bool) bool {
 				// The anchors tell of a peer's edits, but a backlog lies only in the usual mailboxes of its own edition.

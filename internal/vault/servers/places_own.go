@@ -106,6 +106,25 @@ func (pl *Places) endsOf(act *format.Revision) []*format.Revision {
 	return later
 }
 
+// wasInForce reports whether an offer was made before its device went out of the vault, as far as the removals' numbers show.
+func (pl *Places) wasInForce(act *format.Revision) bool {
+	m := pl.trust.Roster().Get(act.Author)
+	if m == nil {
+		return false
+	}
+	for i := range m.Removals {
+		if !isBeforeCut(act, m.CutOf(i)) {
+			return false
+		}
+	}
+	return m.Paired() || len(m.Removals) > 0
+}
+
+// isBeforeCut goes by numbers. The graph could tell more exactly, but the revisions that it needs may be yet to come by this very server.
+func isBeforeCut(act *format.Revision, cut format.Cut) bool {
+	return slices.ContainsFunc(cut.Tips, func(tip format.Ref) bool { return act.Seq < tip.Seq || act.Ref() == tip })
+}
+
 // statedOffers returns the ended offers that are the last which some peer has confirmed.
 func (pl *Places) statedOffers() (ended []EndedOwn) {
 	for _, p := range pl.peers.All() {
@@ -126,9 +145,8 @@ func (pl *Places) statedOffers() (ended []EndedOwn) {
 // skippedOffers returns the latest few of the ended offers that a peer with no list may have taken since its last statement.
 // One that only gave another address to the mailboxes of an offer in force is the same site.
 func (pl *Places) skippedOffers(inForce []Own) (ended []EndedOwn) {
-	roster, needs := pl.trust.Roster(), pl.needsOwnServers(pl.statedLists())
-	offers := roster.Of(format.Serve)
-	for _, act := range pl.trust.LatestFirst(slices.DeleteFunc(slices.Clone(offers), func(a *format.Revision) bool { return !roster.Counts(a) })) {
+	offers, needs := pl.trust.Roster().Of(format.Serve), pl.needsOwnServers(pl.statedLists())
+	for _, act := range pl.trust.LatestFirst(slices.DeleteFunc(slices.Clone(offers), func(a *format.Revision) bool { return !pl.wasInForce(a) })) {
 		mayUse := func(p *peers.Peer) bool { return needs(p) && pl.confirmedAny(p, offers) }
 		if len(ended) == RecentLists || !pl.peers.Any(func(p *peers.Peer) bool { return !pl.peers.Confirmed(p, act) && mayUse(p) }) {
 			continue

@@ -84,8 +84,8 @@ func (p *past) inUse(act *format.Revision, from, to uint64) (n need) {
 		if !d.mayHaveUsed(act.Hash, from, to) {
 			continue
 		}
-		// An act that a removal has voided may be a thief's.
-		if n = worthReading; !d.Absent && p.trust.Roster().Counts(act) {
+		// A list that a removal has voided may be a thief's. An offer was in use only for lack of any other server.
+		if n = worthReading; !d.Absent && (act.Kind == format.Serve || p.trust.Roster().Counts(act)) {
 			return counted
 		}
 	}
@@ -232,7 +232,7 @@ func (p *past) addOffers(bare bool) {
 	slices.SortFunc(acts, func(a, b *format.Revision) int { return cmp.Compare(p.posOf(b), p.posOf(a)) })
 	for _, act := range acts {
 		n := p.inUse(act, 0, math.MaxUint64)
-		if ends := p.endsOf(act); len(ends) > 0 && roster.Counts(act) {
+		if ends := p.endsOf(act); len(ends) > 0 && p.wasInForce(act) {
 			n = max(n, limit(p.endedBy(slices.MinFunc(ends, func(a, b *format.Revision) int { return cmp.Compare(p.posOf(a), p.posOf(b)) }))))
 		}
 		if p.isLastResort(act, inForce) {

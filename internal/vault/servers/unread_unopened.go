@@ -23,9 +23,11 @@ func (dp *Unread) NoteUnopened(id format.DeviceID, counter uint64) {
 // NoteForgetful is NoteUnopened for a peer that has been restored since its last statement here. That statement may know this
 // device, and its disk no longer does. next is the counter of this device's next statement.
 func (dp *Unread) NoteForgetful(p *peers.Peer, place crypt.Secret, counter, next uint64) {
-	// Nothing proves whose slot it is, and at an earlier address a removed device can write one.
-	if current, _ := dp.places.Rendezvous(); place == current && counter != p.Forgetful {
-		p.NoteForgetful(counter, next)
+	// Nothing proves whose slot it is, and at an earlier address a removed device can write one. But a disk may be put back
+	// to before the vault left that address. So there the sign counts unless the last one is recent, and has not come true.
+	mayBeFalse := p.Forgetful > p.Stated.Counter && dp.local.Since(p.ForgetfulWall).Abs() < doubtEvery
+	if current, _ := dp.places.Rendezvous(); (place == current || !mayBeFalse) && counter != p.Forgetful {
+		p.NoteForgetful(counter, next, dp.local.Wall)
 		dp.tx.Mark(txn.Status)
 		dp.observer.Unsaved(true)
 	}

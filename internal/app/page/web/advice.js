@@ -29,7 +29,8 @@ const remedies = {
   unlock: "Unlock the vault, and keep it open for a moment.",
   "purge-history": "On a computer, erase the history of the records that have had large attachments.",
   "change-servers": "If it lasts, use another server list, under Tools.",
-  "check-network": "This network or that server is in the way. Try another network.",
+  "check-network":
+    "This network or that server is in the way. Try another network. If you have chosen new servers on another device, choose that list here too, under Tools.",
   "check-disk": "Free some space on this device. If that does not help, export your records under Tools, and pair it again.",
   upgrade: "Update Keystead on the device that is behind. If that one is gone, remove it under Devices.",
   "note-signer": "Write that ID beside your paper key.",

@@ -17,6 +17,9 @@ export function connections(o) {
 /** @param {Overview} o */
 export const isOutOfTouch = (o) => connections(o).some((c) => !c.up);
 
+/** Every connection has failed, so nothing says that the others have no newer edits. @param {Overview} o */
+export const isCutOff = (o) => connections(o).length > 0 && connections(o).every((c) => !c.up && c.error);
+
 /** The doubts that bear on every record. One about a held edit or a rival shows on its record, and under Review. @param {Overview} o */
 export const doubts = (o) => (o.doubts ?? []).filter((d) => d.reason !== "held" && d.reason !== "rival");
 
@@ -34,6 +37,7 @@ export function summary(o) {
   if (untold.length) return { tone: "warning", text: untold.every((d) => d.renewed) ? "New keys are pending" : "A removal is pending" };
   if (o.doubts?.length) return { tone: "warning", text: o.doubts[0]?.reason === "held" ? "An edit is held" : "Two records share a path" };
   if (o.warnings?.some((f) => f.kind === "stale")) return { tone: "warning", text: "A device has been silent" };
+  if (isCutOff(o)) return { tone: "warning", text: "No server answers" };
   return { tone: "good", text: "Your edits are synced" };
 }
 

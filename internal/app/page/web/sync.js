@@ -3,10 +3,13 @@
 import { call, deadline, hasCode } from "./api.js";
 import { explain, toast } from "./controls.js";
 import { h } from "./dom.js";
-import { isOutOfTouch, peers, summary } from "./standing.js";
+import { isCutOff, isOutOfTouch, peers, summary } from "./standing.js";
 
 /** What the last verdict said, and how things stood then. @type {{node: Element, stood: Overview} | null} */
 let verdict = null;
+
+/** @param {string[]} names */
+const quoted = (names) => names.map((name) => `“${name}”`).join(", ");
 
 /** Says "Synced." only if the command would have nothing to add. */
 export async function syncNow() {
@@ -21,11 +24,17 @@ export async function syncNow() {
   const failed = failure && (!hasCode(failure, "local-only") || (o.local_only > 0 && !alone));
   const short = [
     alone ? "No other device is paired, so there is nothing to sync with." : tone !== "good" && `${text}.`,
-    failed && isOutOfTouch(o) && "Some of your servers cannot be reached.",
-    unheard.length > 0 && `No word from ${unheard.map((name) => `“${name}”`).join(", ")}: edits made there may be missing here.`,
+    failed &&
+      isOutOfTouch(o) &&
+      (isCutOff(o)
+        ? "If you have chosen new servers on another device, choose that list here too, under Tools."
+        : "Some of your servers cannot be reached."),
+    unheard.length > 0 && `No word from ${quoted(unheard)}: edits made there may be missing here.`,
     left &&
       left.mailboxes < left.needed &&
-      "Too few of your servers have this device's edits, so another device may sync without them. Sync here again.",
+      `Too few of your servers have this device's edits, so another device may sync without them. ${
+        left.stranded?.length ? `If the earlier servers are gone, choose the present list on ${quoted(left.stranded)} too.` : "Sync here again."
+      }`,
   ].filter(Boolean);
   const node = failed
     ? toast(["The sync is not complete. ", short.join(" "), h("details", {}, h("summary", {}, "Details"), explain(failure))], "alarm")

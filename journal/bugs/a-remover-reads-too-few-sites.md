@@ -1,0 +1,21 @@
+# A remover, or a recovery, did not read every site, and a lost device's left edit was dropped
+
+State: fixed
+
+**Found by** model testers, on the real programs. In each case every `sync` exited 0, and nothing warned.
+
+| How it showed | Cause |
+|---|---|
+| The lost laptop had offered the vault's only server | Only offers in force were read, and its own had ended with its removal |
+| The edit was left in anchors, on an edition that the remover had skipped | Only the six were read |
+| A recovery read only its backup's edition | The duty was forgotten before the new edition came |
+| Two of three mailboxes had lost their data, and the third was away | Any mailbox that answered counted as read |
+
+**Fix.** The sweep takes its places from [the one list of sites](../one-list-of-sites.md), which notes where a peer was as it goes. A mailbox that has gone back does not count until all have been read.
+
+**What failed on the way.** The first version asked the roster whether the lost device's offer counts. A removal lists only acts of membership, so it never did: the server was read if it was up, and not missed if it was down.
+The tests had it up. The simulator's `--left` found that in two of its first 400 seeds.
+
+**Tests.** `TestARemoverReadsEverySite`, `TestARemoverNeedsTheOnlyServerThatTheLostDeviceOffered`, `TestALostDevicesEditionOutlastsLaterOnes`, `TestEmptiedMailboxesDoNotSpeakForALostDevice` and `TestTooManySitesAreADoubt` failed before.
+
+**Cost.** If the only server went with the lost device, `sync` fails until the week is over or the owner gives those edits up.
