@@ -137,6 +137,7 @@ To understand today's design, start with these:
 | | [the-web-app](the-web-app.md) | a device in a browser, and who serves its code |
 | | [the-web-apps-speed](the-web-apps-speed.md) | what made it smaller and quicker, and what did not |
 | | [the-extension](the-extension.md) | filling logins from a device inside the browser |
+| | [typed-and-filled](typed-and-filled.md) | what the extension counts as typed, and whose form it is |
 | | [one-inventory](one-inventory.md) | what must be proved before a copy of the vault is destroyed |
 | | [backups-that-happen](backups-that-happen.md) | rotating backups, and restarting a daemon |
 | | [unlocking](unlocking.md) | a prompt with no terminal, and locking with the screen |

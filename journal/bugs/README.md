@@ -761,6 +761,13 @@ Each of these has the argument why no program could do better, a second reading 
 - [Exports altered one-time codes in silence](exports-alter-one-time-codes-in-silence.md)
 - [A generated password that was never used passes for the login](extension-draft-passes-for-the-login.md)
 - [A site covers the chooser and steals the tap](extension-chooser-can-be-covered.md)
+- [A fill writes over what was typed in other fields](extension-fills-over-other-fields.md)
+- [A new password is offered to the account that was not filled in](extension-forgets-the-filled-account.md)
+- [Typed logins are lost before they can be saved](extension-loses-waiting-logins.md)
+- [Common forms bring no offer to save](extension-misses-common-forms.md)
+- [The extension offers a refused password after the right one was filled in](extension-offers-a-refused-password.md)
+- [An older offer undoes a change of password](extension-older-offer-undoes-a-change.md)
+- [A later tap replaces the password that was sent](extension-reads-a-tidied-form.md)
 - [A later form replaces the login that waits to be saved](extension-drops-a-login-for-a-pin.md)
 - [The extension offers one account's new password only to another](extension-offers-the-wrong-account.md)
 - [The extension offers to save a site's scrambled copy of a password](extension-saves-a-scrambled-password.md)

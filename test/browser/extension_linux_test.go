@@ -67,7 +67,7 @@ func TestTheExtension(t *testing.T) {
 		s.pair(startServers(t, filepath.Join(bin, "keystead-server")))
 		for _, step := range []func(){
 			s.findFields, s.fillALogin, s.fillACode, s.giveStrangersNothing, s.coverTheChooser, s.saveANewLogin, s.signInInTwoSteps, s.changeAPassword,
-			s.keepWhatWasTyped, s.changeAnotherAccount,
+			s.keepWhatWasTyped, s.changeAnotherAccount, s.keepWhatFormsSend, s.fillTheTappedField, s.outlastAFlood, s.outlastTheWorker, s.warnOfOlderPasswords,
 			s.carryAFile, s.lockOutOfSight, s.stopTheBackground, s.unlockByFingerprint, s.surviveACrash,
 		} {
 			step()
@@ -84,14 +84,19 @@ func serveSites(t *testing.T) *net.TCPAddr {
 		"/name": `<form method=post action=/secret><input id=user name=user></form>`,
 		"/secret": `<dialog id=box><p><input id=password type=password><button id=show onclick="password.type='text'">Show</button>
 			<p><button id=send>Next</button></dialog><script>box.showModal()</script>`,
-		"/hash":   strings.Replace(login, "id=send", `id=send onclick="password.value = btoa(password.value)"`, 1),
-		"/own":    regexp.MustCompile(`<meta name="application-name".*`).FindString(string(must(page.Files.ReadFile("web/index.html")))) + login,
+		"/hash": strings.Replace(login, "id=send", `id=send onclick="password.value = btoa(password.value)"`, 1),
+		"/own":  regexp.MustCompile(`<meta name="application-name".*`).FindString(string(must(page.Files.ReadFile("web/index.html")))) + login,
+		"/flood": `<form id=f onsubmit="return false">` + boxes + `</form><button id=send onclick="for (let i = 0; i < 200; i++) {
+			user.value = i; password.focus(); document.execCommand('insertText', false, 'x'); f.requestSubmit() }">Accept</button>`,
 		"/pin":    `<form method=post action=/in><input id=pin type=password></form>`,
 		"/code":   `<form><input id=code autocomplete=one-time-code></form>`,
 		"/change": `<div><p><input id=old type=password><p><input id=new type=password><p><input id=again type=password><p><div role=button id=send>Change</div></div>`,
 	}
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		page, ok := pages[r.URL.Path]
+		if r.URL.Path == "/" {
+			page, ok = trialPage(r.Host)
+		}
 		if !ok || !strings.HasSuffix(r.Host, ".test") {
 			http.NotFound(w, r)
 			return

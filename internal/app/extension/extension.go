@@ -3,9 +3,9 @@
 // Its folder is the page's web/, then webdevice's, and then this package's, whose files replace any of the same name.
 //
 //   - keeper.js holds the device, and answers only the extension's own pages, which carrier.js connects to it.
-//   - fields.js and site.js run in each site's frames. They know nothing of the vault.
+//   - site.js runs in each site's frames, with fields.js, typed.js, filling.js and sending.js. They know nothing of the vault.
 //   - opener.js hears those frames, opens the chooser, and holds what has been typed but not saved.
-//   - chooser.js is a window of the extension's own, which no site can cover or read. Only a tap there fills or saves.
+//   - chooser.js is a window of the extension's own, which no site can read. Only a tap there fills or saves.
 //
 // In this folder, `tsc` checks the types of those scripts, and `biome check` their style. See journal/the-extension.md.
 package extension

@@ -2,7 +2,7 @@
 
 import { call } from "./api.js";
 import { button, field, input } from "./controls.js";
-import { badge, fill, h, named, note, p, row } from "./dom.js";
+import { badge, fill, h, hint, named, note, p, row } from "./dom.js";
 
 /** In Punycode, as a look-alike shows best. @param {string} address */
 const siteOf = (address) => named(new URL(address).origin.replace("https://", ""));
@@ -31,7 +31,8 @@ export function fillCard({ wants, within, fill: give }, { list, may_lack, left_o
   async function choose(choice, codeOnly) {
     const { login, password, code } = await call("site-fill", { address, choice });
     // A draft goes where a new password does, and still needs saving.
-    await give(codeOnly ? { code } : { login: wants.login ? login : "", [choice.draft ? "generated" : "password"]: wants.password ? password : "" });
+    const secret = choice.draft ? { generated: password } : { password, account: login };
+    await give(codeOnly ? { code } : { login: wants.login ? login : "", ...(wants.password && secret) });
     await done();
   }
   async function generate() {
@@ -57,8 +58,21 @@ export function fillCard({ wants, within, fill: give }, { list, may_lack, left_o
   );
 }
 
-/** @param {Unsaved} unsaved @param {Actions["site-logins"][1]} found @param {(outcome: string) => unknown} end */
-export function saveCard({ address, login, password, guessed, hasRival }, { list }, end) {
+const sources = {
+  page: "The page or another program put this password in the form. Look at it before you save it.",
+  several: "The form had several masked fields, so this may not be the account's password. Look at it before you save it.",
+};
+
+const whyOutdated = {
+  newer: " got its password after you typed this one. Update would replace the newer password.",
+  earlier: " had this password before, and has another now. Update would put the old one back.",
+};
+
+/**
+ * @param {Unsaved} unsaved @param {Actions["site-logins"][1]} found @param {Actions["site-outdated"][1]} outdated
+ * @param {(outcome: string) => unknown} end
+ */
+export function saveCard({ address, login, password, guessed, source, hasRival, earlier }, { list }, outdated, end) {
   const name = input({ value: login });
   const options = h("div", "stack");
   /** An update never renames an account. @param {Choice} [choice] */
@@ -67,7 +81,10 @@ export function saveCard({ address, login, password, guessed, hasRival }, { list
     await end("The login is saved.");
   }
   /** @param {Choice} choice */
-  const update = (choice) => option("Update ", choice, () => save(choice));
+  function update(choice) {
+    const why = outdated[choice.uuid];
+    return [why && note("warning", p(named(choice.path), whyOutdated[why])), option("Update ", choice, () => save(choice))];
+  }
   function draw() {
     const accounts = (list ?? []).filter((choice) => !choice.draft && !choice.sibling);
     const same = accounts.filter((choice) => !name.value || !choice.login || choice.login === name.value);
@@ -81,6 +98,7 @@ export function saveCard({ address, login, password, guessed, hasRival }, { list
       saved
         ? [p("The vault has this login already, as ", named(saved.path), "."), row(button("Good", () => end("Nothing was changed."), "primary"))]
         : [
+            !isNamed && accounts.length > 1 && note("warning", "The form did not name the account, and this site has several. Check which it was."),
             offered.map(update),
             row(
               button("Save as a new login", () => save(), offered.length ? "" : "primary"),
@@ -95,8 +113,15 @@ export function saveCard({ address, login, password, guessed, hasRival }, { list
   return card(
     h("h2", {}, "A login for ", siteOf(address)),
     hasRival && note("warning", "Another password was typed for this account too. Look at this one before you save it."),
+    (source === "page" || source === "several") && note("warning", sources[source]),
     field("User name", name),
-    h("details", {}, h("summary", {}, "Show the password"), h("code", {}, named(password))),
+    h(
+      "details",
+      {},
+      h("summary", {}, "Show the password"),
+      h("code", {}, named(password)),
+      earlier.map((text) => hint("Typed there before: ", named(text))),
+    ),
     options,
   );
 }

@@ -35,6 +35,13 @@ async function openVault() {
 /** @param {SiteForm} form */
 const lookUp = (form) => call("site-logins", form).catch((error) => (hasCode(error, "invalid") ? explain(error) : Promise.reject(error)));
 
+/** A choice ends with its record's version, so a change between these two calls cannot be saved over unmarked. @param {Unsaved} u */
+async function lookUpTyped(u) {
+  const form = { address: u.address, password: u.password };
+  const found = await lookUp(form);
+  return { u, found, outdated: typeof found === "string" ? {} : await call("site-outdated", { ...form, at: new Date(u.at).toISOString() }) };
+}
+
 function openScreen() {
   const stack = () => h("div", "stack");
   const [standing, told, saves, fills, alarms] = [h("span"), stack(), stack(), stack(), stack()];
@@ -58,12 +65,13 @@ function openScreen() {
     /** @type {Unsaved[]} */
     const unsaved = (await api.runtime.sendMessage({ ask: "unsaved", tab })) || [];
     const toFill = await Promise.all(frames.map(async (to) => ({ to, found: await lookUp({ address: to.wants.address }) })));
-    const toSave = await Promise.all(unsaved.map(async (u) => ({ u, found: await lookUp({ address: u.address, password: u.password }) })));
+    const toSave = await Promise.all(unsaved.map(lookUpTyped));
     const waiting = toSave.filter(({ u }) => !outcomes.has(u.id)).reverse(); // One may have been answered meanwhile.
+    waiting.sort((a, b) => Number(a.u.source === "page") - Number(b.u.source === "page"));
     const idle = toFill.length + toSave.length + outcomes.size === 0;
     keep(told, idle ? ["This page has no login to fill in or to save."] : [...outcomes.values()], (text) => card(p(text)));
-    keep(saves, waiting, ({ u, found }) =>
-      typeof found === "string" ? card(p(found)) : settle(saveCard(u, found, (outcome) => end(u.id, outcome))),
+    keep(saves, waiting, ({ u, found, outdated }) =>
+      typeof found === "string" ? card(p(found)) : settle(saveCard(u, found, outdated, (outcome) => end(u.id, outcome))),
     );
     keep(fills, toFill, ({ to, found }) => (typeof found === "string" ? card(p(found)) : settle(fillCard(to, found, backToSite))));
     const overview = await call("overview", {});

@@ -1,11 +1,20 @@
-// Finds a login's fields in a site's frame. A script that runs there cannot be a module, so site.js shares this one's scope.
+// Finds a login's fields in a site's frame. A script that runs there cannot be a module, so the others there share this one's scope.
 
-/** @typedef {{login?: HTMLInputElement, passwords: HTMLInputElement[], codes: HTMLInputElement[]}} Fields */
+/**
+ * @typedef {object} Fields
+ * @property {HTMLInputElement} [login]
+ * @property {HTMLInputElement[]} passwords
+ * @property {HTMLInputElement[]} codes
+ * @property {string} hiddenLogin the name that the site has put in the form, out of sight
+ */
+/** @typedef {(box: HTMLInputElement) => string} TextOf */
 
 // biome-ignore lint/correctness/noUnusedVariables: site.js uses it.
 const fields = (() => {
   /** A site's own button may have shown one as text. @type {WeakSet<HTMLInputElement>} */
   const seenAsPassword = new WeakSet();
+  /** Or it may have put a new element in place of the last that was in use. @type {HTMLInputElement[]} */
+  let lastMasked = [];
 
   /** @param {HTMLInputElement} box @param {string} word */
   const isFor = (box, word) => (box.getAttribute("autocomplete") ?? "").toLowerCase().split(/\s+/).includes(word);
@@ -14,9 +23,20 @@ const fields = (() => {
   /** @param {HTMLInputElement} box */
   const isText = (box) => ["text", "email", "tel", "number"].includes(box.type) && !isPassword(box);
 
+  /** @param {HTMLInputElement} box @param {HTMLInputElement} old */
+  const standsFor = (box, old) =>
+    box.type === "text" && !old.checkVisibility() && (old.value ? box.value === old.value : !!old.name && box.name === old.name);
+
+  /** Notes the masked fields near a tap, which may be about to show them. @param {Element} tapped */
+  function noteMasked(tapped) {
+    const root = /** @type {ParentNode} */ (Node.prototype.getRootNode.call(tapped));
+    const masked = [...root.querySelectorAll("input")].filter((box) => isPassword(box) && box.checkVisibility());
+    if (masked.length) lastMasked = masked;
+  }
+
   /** @param {HTMLInputElement} box */
   function isPassword(box) {
-    if (box.type === "password") seenAsPassword.add(box);
+    if (box.type === "password" || lastMasked.some((old) => standsFor(box, old))) seenAsPassword.add(box);
     return seenAsPassword.has(box) && !isFor(box, "one-time-code") && !isFor(box, "cc-csc");
   }
 
@@ -37,11 +57,35 @@ const fields = (() => {
   /** @param {HTMLInputElement} box */
   const isLogin = (box) => isText(box) && (isFor(box, "username") || box.type === "email" || isNamed(box, /user|login|e.?mail|account|identifier/i));
 
+  /** Whether a field is for what the form is about, such as a new address or a payee, and not for who sends it. @param {HTMLInputElement} box */
+  const isSubject = (box) => !isFor(box, "username") && isNamed(box, /(?<![a-z])(new|to)(?![a-z])|new.?(user|login|e.?mail)|recipient|payee|invit/i);
+
+  /** Whether a field says which account the form is for. @param {HTMLInputElement} box */
+  const namesAccount = (box) => isLogin(box) && !isSubject(box);
+
+  /** Whether it can be nothing else, as one for an e-mail address can. @param {HTMLInputElement} box */
+  const isPlainlyName = (box) => namesAccount(box) && (isFor(box, "username") || isNamed(box, /user|login|identifier/i));
+
+  /** @param {HTMLInputElement} box */
+  const isNew = (box) => !isOld(box) && (isFor(box, "new-password") || isNamed(box, /new|again|repeat|retype|confirm/i));
+
+  /** Whether it is inside a box that has been folded up. @param {Element} box */
+  function isFolded(box) {
+    let { position } = getComputedStyle(box);
+    for (let outer = box.parentElement; outer && outer !== document.body && position !== "fixed"; outer = outer.parentElement) {
+      const style = getComputedStyle(outer);
+      if (["inline", "contents"].includes(style.display) || (position === "absolute" && style.position === "static")) continue;
+      if ((style.overflowY !== "visible" && outer.clientHeight < 2) || (style.overflowX !== "visible" && outer.clientWidth < 2)) return true;
+      position = style.position;
+    }
+    return false;
+  }
+
   /** Nothing goes into a field that the owner cannot see. @param {HTMLInputElement} box */
   function isShown(box) {
     const { width, height, right, bottom } = box.getBoundingClientRect();
     const placed = width >= 8 && height >= 8 && right + scrollX > 0 && bottom + scrollY > 0;
-    return placed && !box.disabled && box.checkVisibility({ opacityProperty: true, visibilityProperty: true });
+    return placed && !box.disabled && box.checkVisibility({ opacityProperty: true, visibilityProperty: true }) && !isFolded(box);
   }
 
   /** A form's own methods can be hidden by the names of its fields. @param {Node} scope @returns {HTMLInputElement[]} */
@@ -58,15 +102,23 @@ const fields = (() => {
   /** How far above a field that has no form its fellows are looked for. */
   const mostLevels = 12;
 
+  /** A form's boxes need not be inside it, as when it begins inside a table. @param {HTMLFormElement} form */
+  function boxesOf(form) {
+    const root = /** @type {ParentNode} */ (Node.prototype.getRootNode.call(form));
+    const [inside, owned] = [boxesIn(form), [...root.querySelectorAll("input")].filter((box) => box.form === form)];
+    return owned.every((box) => inside.includes(box)) ? inside : owned;
+  }
+
   /** Returns the boxes of an element's form. With no form, they are those of the nearest part of the page that has a whole login. @param {Element} from */
   function boxesAround(from) {
     let boxes = /** @type {HTMLInputElement[]} */ ([]);
     const form = "form" in from && from.form instanceof HTMLFormElement ? from.form : from.closest("form");
-    if (form) return boxesIn(form).filter(isShown);
+    if (form) return boxesOf(form);
     for (let [node, level] = [/** @type {Node | null} */ (from), 0]; node && level < mostLevels; level++) {
-      boxes = boxesIn(node).filter((box) => !box.form && isShown(box));
-      if (node instanceof HTMLFormElement) return boxesIn(node).filter(isShown);
-      if (boxes.some(isPassword) && boxes.some(isText)) break;
+      if (node instanceof HTMLFormElement) return boxesOf(node);
+      boxes = boxesIn(node).filter((box) => !box.form);
+      const shown = boxes.filter(isShown);
+      if (shown.some(isPassword) && shown.some(isText)) break;
       node = node instanceof ShadowRoot ? node.host : node.parentNode;
     }
     return boxes;
@@ -74,7 +126,9 @@ const fields = (() => {
 
   /** @param {Element} from @returns {Fields} */
   function around(from) {
-    const boxes = boxesAround(from);
+    const all = boxesAround(from);
+    const boxes = all.filter(isShown);
+    const hiddenLogin = all.find((box) => isFor(box, "username") && !boxes.includes(box))?.value ?? "";
     const masked = boxes.filter(isPassword);
     const passwords = passwordsOf(masked);
     const digits = boxes.filter((box) => isText(box) && box.maxLength === 1);
@@ -82,7 +136,8 @@ const fields = (() => {
     const texts = boxes.filter((box) => isText(box) && !codes.includes(box));
     const before = texts.filter((box) => passwords[0] && boxes.indexOf(box) < boxes.indexOf(passwords[0]));
     const alone = passwords.length ? undefined : (texts.find((box) => box === from && isLogin(box)) ?? texts.find(isLogin));
-    return { login: texts.find((box) => isFor(box, "username")) ?? before.findLast(isLogin) ?? before.at(-1) ?? alone, passwords, codes };
+    const login = texts.find((box) => isFor(box, "username")) ?? before.findLast(namesAccount) ?? before.findLast(isLogin) ?? before.at(-1);
+    return { login: login ?? alone, passwords, codes, hiddenLogin };
   }
 
   /** @param {HTMLInputElement} box */
@@ -101,22 +156,37 @@ const fields = (() => {
   /** The field for the password that the site has now. @param {Fields} of */
   const current = ({ passwords }) => passwords.find(isOld) ?? passwords.find((box) => !isFor(box, "new-password")) ?? passwords[0];
 
-  /** Those for a new one. Of two with no marks, the first is for the old one if only that has been typed. @param {Fields} of */
+  /**
+   * Those for a new one. Of two with no marks, the first is for the old one if only that has been typed.
+   * Some sites mark every field as new, to keep the browser's own filling away. @param {Fields} of
+   */
   function fresh({ passwords }) {
-    const marked = passwords.filter((box) => isFor(box, "new-password"));
     const [one, two] = passwords;
-    if (marked[0]) return passwords.slice(passwords.indexOf(marked[0])).filter((box) => marked.includes(box) || !isOld(box));
     const others = passwords.filter((box) => !isOld(box));
+    const marked = others.filter((box) => isFor(box, "new-password"));
+    if (marked[0] && (marked.length < passwords.length || marked.length < 3)) return others.slice(others.indexOf(marked[0]));
     if (others[0] && others.length < passwords.length) return others;
     return passwords.slice(passwords.length > 2 || (one?.value && two && !two.value) ? 1 : 0);
   }
 
-  /** The password that the site will have once it has taken the form. Only a new one is typed twice. @param {Fields} of */
-  function typedPassword(of) {
-    const full = of.passwords.filter((box) => box.value && !of.codes.includes(box));
-    const twice = full.find((box) => full.some((other) => other !== box && other.value === box.value));
-    return (twice ?? fresh(of).findLast((box) => full.includes(box)) ?? full.at(-1))?.value ?? "";
+  /**
+   * The field with the password that the site will have once it has taken the form. Only a new one is typed twice.
+   * With different texts and nothing to tell them apart, it is a guess. @param {Fields} of @param {TextOf} textOf
+   */
+  function decisive(of, textOf) {
+    const full = of.passwords.filter((box) => textOf(box) && !of.codes.includes(box));
+    const twice = full.find((box) => full.some((other) => other !== box && textOf(other) === textOf(box)));
+    const box = twice ?? fresh(of).findLast((box) => full.includes(box)) ?? full.at(-1);
+    const isSure = !box || !!twice || full.length < 2 || isNew(box) || (full.length === 2 && !!full[0] && isOld(full[0]));
+    return { box, others: isSure ? [] : full.filter((other) => other !== box && !isOld(other)), isSure };
   }
 
-  return { around, takesPart, first, current, fresh, typedPassword };
+  /** The password that the fields have now. @param {Fields} of */
+  const typedPassword = (of) => decisive(of, (box) => box.value).box?.value ?? "";
+
+  /** The password fields that are in sight. */
+  const masked = () => boxesIn(document).filter((box) => isPassword(box) && isShown(box));
+
+  const tests = { isPassword, isOld, isNew, isSubject, namesAccount, isPlainlyName, takesPart, standsFor };
+  return { ...tests, noteMasked, around, first, masked, current, fresh, decisive, typedPassword };
 })();

@@ -49,6 +49,8 @@ async function answerOwn(message) {
   switch (message.ask) {
     case "start":
       return startKeeper();
+    case "carried":
+      return tell(message.tab, await note(message.tab, message.typed));
     case "unsaved":
       return (await change((list) => list)).filter((u) => u.password && u.tab === message.tab);
     case "drop": {

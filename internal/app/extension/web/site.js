@@ -5,8 +5,7 @@
 // It uses `chrome`, with callbacks, which both browsers have here. A page could make `browser` mean one of its elements.
 
 (() => {
-  /** @param {FromSite} message */
-  const send = (message) => void chrome.runtime.sendMessage(message, () => void chrome.runtime.lastError); // Nothing answers.
+  const { send } = sending;
 
   /** The page's field for a passphrase must not be saved. */
   const isKeystead = () => !!document.querySelector('meta[name="application-name"][content="Keystead"]');
@@ -48,10 +47,6 @@
   /** @type {ReturnType<typeof floating> | undefined} */
   let offer;
   let redraw = 0;
-  /** What the chooser last filled in, which needs no saving. @type {Values} */
-  let given = {};
-  /** Whether a password has been read since the owner last acted. The site's own handlers may then have hashed it in its field. */
-  let isRead = false;
 
   /** It goes above the field, since many sites have a button of their own inside. */
   function placeKey() {
@@ -71,6 +66,7 @@
     const box = targetOf(event);
     if (!(box instanceof HTMLInputElement) || !fields.takesPart(box)) return;
     touched = box;
+    sending.prepare();
     placeKey();
   }
 
@@ -94,50 +90,16 @@
     );
   }
 
-  /** Notes what a form has as the owner sends it. @param {Element | undefined} from */
-  function sent(from) {
-    if (!from || isRead || !navigator.userActivation.isActive) return;
-    const found = fields.around(from);
-    const [login, password] = [found.login?.value ?? "", fields.typedPassword(found)];
-    isRead = !!password;
-    const known = password && password === given.password && (!login || !given.login || login === given.login);
-    const typed = { address: location.href, login, password: known ? "" : password, form: found.passwords.map((box) => box.name || box.id).join() };
-    if (login || typed.password) send({ ask: "note", typed });
-  }
+  /** A field of the form that the owner is at. The site may have put another in place of the one that he touched. */
+  const inUse = () => (touched?.checkVisibility() ? touched : touched && fields.masked()[0]);
 
-  /** Many sites send a login by script, at a click on something that only looks like a form's button. @param {Event} event */
-  function clicked(event) {
-    const control = targetOf(event) && event.composedPath().find((e) => e instanceof Element && e.matches("button, [type=submit], [role=button]"));
-    if (!touched || !(control instanceof HTMLElement)) return;
-    const words = control instanceof HTMLInputElement ? control.value : control.textContent;
-    if (/\p{L}/u.test(words) && !/show|hide|reveal|cancel|forgot|back/i.test(words)) sent(touched);
-  }
-
-  /** @param {HTMLInputElement | undefined} box @param {string | undefined} value */
-  function put(box, value) {
-    if (!box || !value) return false;
-    box.focus(); // Some sites make a field writable only then.
-    if (box.readOnly) return false;
-    box.value = value;
-    if (box.value !== value) {
-      box.value = ""; // It has dropped something, such as a line end.
-      return false;
-    }
-    for (const type of ["input", "change"]) box.dispatchEvent(new Event(type, { bubbles: true, composed: true }));
-    return true;
-  }
-
-  /** @param {Fields} found @param {Values} values */
-  function fill(found, values) {
-    const { login, password, code = "", generated } = values;
-    if (password) given = values;
-    isRead = false;
-    const named = put(found.login, login);
-    return [
-      password ? put(fields.current(found), password) : named,
-      ...fields.fresh(found).map((box) => put(box, generated)),
-      ...found.codes.map((box, i) => put(box, found.codes.length > 1 ? code[i] : code)),
-    ].includes(true);
+  /** @param {Event} event */
+  function acted(event) {
+    const target = targetOf(event);
+    if (!target) return;
+    sending.acted();
+    if (event.type !== "input") fields.noteMasked(target);
+    else if (target instanceof HTMLInputElement && (target === touched || fields.isPassword(target))) typed.enter(target, target.value, "owner");
   }
 
   /** @type {Port<FromFrame, Values> | undefined} */
@@ -145,16 +107,21 @@
 
   /** The browser tells the chooser which site has opened a port, and closes that with the document. @param {string} name */
   function callBack(name) {
-    const [from, address] = [touched?.isConnected ? touched : fields.first(), location.href];
+    const tapped = touched?.isConnected ? touched : undefined;
+    const [from, address] = [tapped ?? fields.first(), location.href];
     if (!from || isKeystead()) return;
     chooser?.disconnect();
     /** @type {Port<FromFrame, Values>} */
     const port = chrome.runtime.connect({ name });
     chooser = port;
-    // A record's rules may allow one page of a site, and not the next.
-    port.onMessage.addListener((values) =>
-      port.postMessage({ filled: from.isConnected && address === location.href && fill(fields.around(from), values) }),
-    );
+    port.onMessage.addListener((values) => {
+      // A record's rules may allow one page of a site, and not the next.
+      if (!from.isConnected || address !== location.href) return port.postMessage({ filled: false });
+      touched = from;
+      sending.prepare();
+      sending.acted();
+      port.postMessage({ filled: filling.fill(fields.around(from), tapped, values) });
+    });
     const found = fields.around(from);
     const { login, passwords, codes } = found;
     const longest = fields.fresh(found)[0]?.maxLength ?? 0;
@@ -166,17 +133,30 @@
   chrome.runtime.onMessage.addListener((/** @type {ToSite} */ message) =>
     "callBack" in message ? callBack(message.callBack) : showOffer(message.offered),
   );
-  addEventListener("focusin", focus, true);
-  addEventListener("click", focus, true); // A field that had the focus from the start may not have been drawn then.
-  addEventListener("focusout", (event) => event.relatedTarget !== key?.host && key?.hide(), true);
-  for (const type of ["scroll", "resize"]) addEventListener(type, () => key?.host.isConnected && placeKey(), { capture: true, passive: true });
-  for (const type of ["pointerdown", "keydown", "input"]) addEventListener(type, (event) => (isRead &&= !event.isTrusted), true);
-  addEventListener("submit", (event) => sent(targetOf(event)), true);
-  addEventListener("keydown", (event) => event.key === "Enter" && targetOf(event) === touched && sent(touched), true);
-  addEventListener("click", clicked, true);
-  addEventListener("pagehide", () => chooser?.disconnect()); // Firefox leaves it open while it keeps the page for Back.
-  if (self === top) {
-    addEventListener("DOMContentLoaded", () => send({ ask: "is-offered" }));
-    addEventListener("pageshow", (event) => event.persisted && send({ ask: "is-offered" }));
+
+  /** @type {[string, (event: Event) => unknown][]} */
+  const listeners = [
+    ["focusin", focus],
+    ["click", focus], // A field that had the focus from the start may not have been drawn then.
+    ["focusout", (event) => event instanceof FocusEvent && event.relatedTarget !== key?.host && key?.hide()],
+    ["scroll", () => key?.host.isConnected && placeKey()],
+    ["resize", () => key?.host.isConnected && placeKey()],
+    ["pointerdown", acted],
+    ["keydown", acted],
+    ["input", acted],
+    ["submit", (event) => sending.sent(targetOf(event))],
+    ["formdata", (event) => sending.maybeSent(targetOf(event))],
+    ["keydown", (event) => event instanceof KeyboardEvent && event.key === "Enter" && targetOf(event) === touched && sending.sent(touched)],
+    ["click", (event) => ![undefined, key?.host, offer?.host].some((own) => own === targetOf(event)) && sending.tapped(event, inUse())],
+    ["beforeunload", sending.release],
+    ["pagehide", sending.leave],
+    ["pagehide", () => chooser?.disconnect()], // Firefox leaves it open while it keeps the page for Back.
+    ["DOMContentLoaded", () => self === top && send({ ask: "is-offered" })],
+    ["pageshow", (event) => self === top && event instanceof PageTransitionEvent && event.persisted && send({ ask: "is-offered" })],
+  ];
+  function listen() {
+    for (const [type, listener] of listeners) addEventListener(type, listener, { capture: true, passive: true });
   }
+  listen();
+  new MutationObserver(listen).observe(document, { childList: true }); // document.open removes every listener.
 })();

@@ -4,8 +4,9 @@
 import { api } from "./platform.js";
 
 const waitMs = 10 * 60_000;
-/** These bound what a page can have kept. */
-const [most, longest] = [32, 4096];
+/** These bound, in characters, what one site can have kept in one tab, and each text. No site's logins make room for another's. */
+const [mostKept, longest] = [32_768, 4096];
+const mostEarlier = 3;
 
 /** @type {Promise<unknown>} */
 let last = Promise.resolve();
@@ -22,22 +23,56 @@ export function change(edit) {
   return changed;
 }
 
+/** @param {Typed} login */
+const siteOf = ({ address }) => new URL(address).origin;
+
 /**
- * Notes a form's login. With no name, it takes the last that was sent at that site in that tab, as a guess.
- * It replaces only another try at the same form for the same name, since a later form may ask for a PIN, or for the old password.
- * @param {number} tab @param {Typed} typed
+ * Whether a login takes the place of one that waits in its tab, for its site. Only another try at the same form for the same name
+ * does, since a later form may ask for a PIN, or for the old password. What a page has written replaces nothing that was typed.
+ * @param {Unsaved} next @param {Unsaved} old
  */
-export const note = (tab, { address, login, password, form }) =>
+function replaces(next, old) {
+  if (!old.password) return true;
+  if (old.login !== next.login && (old.login || next.source !== "vault")) return false;
+  if (next.source === "page" && old.source !== "page") return false;
+  return old.password === next.password || (isTry(next) && old.form === next.form);
+}
+
+/** @param {Typed} login */
+const isTry = ({ password, source }) => !!password || source === "vault";
+
+/** Notes a form's login. With no name, it takes the last that was sent at that site in that tab. @param {number} tab @param {Typed} typed */
+export const note = (tab, { address, login, guessed, password, form, source }) =>
   change((list) => {
-    if (Math.max(login.length, password.length, form.length, address.length / 8) > longest) return list;
-    const here = list.filter((u) => u.tab === tab && new URL(u.address).origin === new URL(address).origin);
-    const name = login || (here.at(-1)?.login ?? "");
-    const earlier = here.filter((u) => password && u.password && u.login === name);
-    const replaced = [...here.filter((u) => !u.password), ...earlier.filter((u) => u.form === form || u.password === password)];
-    const rivals = earlier.filter((u) => !replaced.includes(u));
-    const others = list.filter((u) => !replaced.includes(u)).map((u) => (rivals.includes(u) ? { ...u, hasRival: true } : u));
-    const marks = { guessed: !login, hasRival: rivals.length > 0, quiet: false };
-    return [...others, { id: crypto.randomUUID(), tab, address, login: name, password, form, at: Date.now(), ...marks }].slice(-most);
+    if (Math.max(login.length, password.length, form.length) > longest) return list;
+    /** @type {Unsaved} */
+    const next = {
+      address,
+      login,
+      guessed,
+      password,
+      form,
+      source,
+      id: crypto.randomUUID(),
+      tab,
+      at: Date.now(),
+      hasRival: false,
+      earlier: [],
+      quiet: false,
+    };
+    if (address.length > longest) next.address = siteOf(next);
+    const atSite = list.filter((u) => siteOf(u) === siteOf(next));
+    const here = atSite.filter((u) => u.tab === tab);
+    next.login ||= here.at(-1)?.login ?? "";
+
+    const replaced = here.filter((u) => replaces(next, u));
+    const earlier = new Set(password ? replaced.flatMap((u) => [u.password, ...u.earlier]) : []);
+    next.earlier = [...earlier].filter((text) => text && text !== password).slice(0, mostEarlier);
+    const rivals = atSite.filter((u) => isTry(next) && u.password && u.password !== password && u.login === next.login && !replaced.includes(u));
+    next.hasRival = rivals.length > 0;
+
+    if (JSON.stringify([...here.filter((u) => !replaced.includes(u)), next]).length > mostKept) return list;
+    return [...list.filter((u) => !replaced.includes(u)).map((u) => (rivals.includes(u) ? { ...u, hasRival: true } : u)), next];
   });
 
 /** Whether a tab shows the offer to save. @param {Unsaved[]} list @param {number} tab */
