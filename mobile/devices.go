@@ -17,7 +17,10 @@ type JoinListener interface {
 // Join pairs a new device with the one that showed the code, and returns once it holds the whole vault,
 // unlocked and connected. servers is nil unless the code names none. listener may be nil.
 func Join(task *Task, o *Options, name string, passphrase, servers []byte, code string, listener JoinListener) (*Vault, error) {
-	setup := keystead.Setup{Name: name, Passphrase: passphrase, Servers: servers, DropRemovals: o != nil && o.DropRemovals, Follow: o != nil && o.Follow}
+	setup := keystead.Setup{Name: name, Passphrase: passphrase, Servers: servers}
+	if o != nil {
+		setup.DropRemovals, setup.Follow, setup.LeaveUnread = o.DropRemovals, o.Follow, o.LeaveUnread
+	}
 	return opened(keystead.Join(task.context(), o.convert(), setup, code, func(p keystead.JoinProgress) {
 		if brought, err := asJSON(p.Brought, nil); listener != nil && err == nil {
 			listener.OnProgress(p.Check, int32(p.Missing), brought)

@@ -44,7 +44,8 @@ func testAConvictionOutlivesANewPaperKey(t *testing.T) {
 	d := w.create("laptop")
 	mailbox := w.convictNewMailbox(d, 1, w.serve(wire.Mailbox).Addr)
 	w.reopen(d)
-	if w.replace(d); !w.hasConvicted(d, mailbox) {
+	w.ok(d.ReplacePaperKeyAnyway(w.context(d), passphrase, func(string) error { return nil })) // Its only mailbox cannot be read.
+	if w.reopen(d); !w.hasConvicted(d, mailbox) {
 		t.Fatal("the laptop no longer counts the mailbox as convicted")
 	}
 }

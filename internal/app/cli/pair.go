@@ -18,6 +18,7 @@ import (
 	"keystead.example/keystead/internal/app/cli/system"
 	"keystead.example/keystead/internal/app/daemon"
 	"keystead.example/keystead/internal/app/ops"
+	"keystead.example/keystead/internal/device/errs"
 	"keystead.example/keystead/internal/sync/pairing"
 )
 
@@ -182,13 +183,13 @@ func (a *app) showCode(text string) error {
 
 func (a *app) joinCmd() *cobra.Command {
 	var device newDevice
-	var dropRemovals, follow bool
+	var dropRemovals, follow, leaveUnread bool
 	cmd := a.command("join", "Pair this device, with a code from `keystead invite`", 0, 0, func([]string) error {
 		cfg, setup, err := device.prepare(a)
 		if err != nil {
 			return err
 		}
-		setup.DropRemovals, setup.Follow = dropRemovals, follow
+		setup.DropRemovals, setup.Follow, setup.LeaveUnread = dropRemovals, follow, leaveUnread
 		var code string
 		if system.IsTerminal(os.Stdin) {
 			code, err = a.console.ReadAnswer("Code from `keystead invite`:")
@@ -229,6 +230,8 @@ func (a *app) joinCmd() *cobra.Command {
 		p.Stop()
 		if errors.Is(err, keystead.ErrExists) && !follow {
 			err = exit.WithHint(err, "--dir picks another folder; if you have replaced the paper key, and that code is from your own device, pass --follow")
+		} else if errors.Is(err, errs.ErrSlotsUnread) {
+			err = exit.WithHint(err, "run this again once they answer (`keystead doctor` says what is in the way); --leave-unread follows at once, and such edits may then be lost")
 		}
 		if err != nil {
 			return fmt.Errorf("join: %w", err)
@@ -245,6 +248,7 @@ func (a *app) joinCmd() *cobra.Command {
 	})
 	device.register(a, cmd, true)
 	cmd.Flags().BoolVar(&follow, "follow", false, "take all that this folder holds to the vault that paper-key replace has made")
+	cmd.Flags().BoolVar(&leaveUnread, "leave-unread", false, "follow a move even if the old vault's mailboxes cannot be read")
 	cmd.Flags().BoolVar(&dropRemovals, "drop-removals", false, "pair this folder again even if devices that it had removed stay paired")
 	return cmd
 }

@@ -65,7 +65,8 @@ func (c *call) create(in newDevice) (ops.None, error) {
 // joining asks to pair. Follow is the owner's word that the code is from the vault to which he has moved.
 type joining struct {
 	newDevice
-	Follow bool
+	Follow      bool
+	LeaveUnread bool `json:"leave_unread"`
 }
 
 // joined is the end of a pairing that has made this folder a device.
@@ -79,7 +80,7 @@ func (c *call) join(in joining) (out joined, err error) {
 	if err != nil {
 		return out, err
 	}
-	setup.Follow = in.Follow
+	setup.Follow, setup.LeaveUnread = in.Follow, in.LeaveUnread
 	code := strings.TrimSpace(in.Code)
 	if _, err := pairing.ParseCode(code); err != nil { // before a daemon steps aside in vain
 		return out, err

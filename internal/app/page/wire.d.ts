@@ -178,7 +178,11 @@ interface Actions {
   answer: [{ question: string; yes: boolean }, Nothing];
   start: [Nothing, Nothing];
   create: [NewDevice, Nothing, { question: string; paper_key: string }];
-  join: [NewDevice & { code: string; follow: boolean }, { incomplete: boolean }, { question: string } | { check: string; missing: number }];
+  join: [
+    NewDevice & { code: string; follow: boolean; leave_unread: boolean },
+    { incomplete: boolean },
+    { question: string } | { check: string; missing: number },
+  ];
   recover: [
     NewDevice & { paperKey: string; fromBackup: boolean; keepOthers: boolean; signer: string },
     Nothing,

@@ -30,6 +30,9 @@ var (
 // ErrVaultExists refuses to make a vault where there is one.
 var ErrVaultExists = fmt.Errorf("a vault %w in this folder", ErrExists)
 
+// ErrSlotsUnread puts off a move. The new vault has other mailbox slots, and the old one never syncs again.
+var ErrSlotsUnread = Also(errors.New("this device has yet to read the mailboxes for edits that it, or a removed device, may have left there"), ErrUnreached)
+
 // Also returns an error that reads as err does, and matches kind too.
 func Also(err, kind error) error { return kindError{err, kind} }
 

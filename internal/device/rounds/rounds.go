@@ -201,6 +201,26 @@ func WaitSynced(ctx context.Context, d *driver.Driver, hash format.Hash) error {
 	return errors.Join(err, hopeless)
 }
 
+// slotRounds allows for mailboxes that are slower than a peer, whose answer ends a round.
+const slotRounds = 3
+
+// ReadSlots does rounds until the device may leave its mailbox slots for good, or has tried enough.
+func ReadSlots(ctx context.Context, d *driver.Driver) {
+	needed := false
+	_ = d.View(func(c *core.Core) error { needed = c.Scheduler.LeavesInMailboxes() || !c.MayLeaveSlots(); return nil })
+	if !needed {
+		return
+	}
+	defer d.Release(ctx)
+	if d.Acquire() != nil {
+		return
+	}
+	for i := 0; i < slotRounds && needed && ctx.Err() == nil; i++ {
+		_ = Sync(ctx, d, false)
+		_ = d.View(func(c *core.Core) error { needed = !c.MayLeaveSlots(); return nil })
+	}
+}
+
 // FetchOwnPast does a round, and says why the device may still lack something that its keys have signed.
 func FetchOwnPast(ctx context.Context, d *driver.Driver) (shortfall string, err error) {
 	switch err = Sync(ctx, d, false); {

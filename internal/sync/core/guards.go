@@ -9,4 +9,7 @@ func (c *Core) HasReadSlots() bool {
 }
 
 // MayLeaveSlots reports whether a move to a new vault would leave behind no edit that only the mailboxes have.
-func (c *Core) MayLeaveSlots() bool { return !c.Replica.Places.HasUnreadAbandoned() }
+// A device that is out of the vault stores nothing from its own slots, and the others sweep those.
+func (c *Core) MayLeaveSlots() bool {
+	return c.HasReadSlots() || !c.Replica.Self().Paired() && !c.Replica.Places.HasUnreadAbandoned()
+}

@@ -218,6 +218,7 @@ type Write struct {
 func (b *Mailbox) CheckIn(w Write) *wire.CheckIn {
 	x := b.x
 	b.noteAged(w)
+	b.noteUndated(w)
 	w.Inline = slices.Concat(w.Inline, b.takeAged(w))
 	if last := x.replica.Statements.Last(); last != nil && last.Counter <= max(b.spent(), b.Written()) {
 		x.replica.Statements.Outdate()

@@ -112,14 +112,23 @@ func (b *Mailbox) NoteWhole(w Write) {
 	}
 	promise.At, promise.Pos = r.Now(), r.Position()
 	if len(files) == 0 || filesFit && len(b.lacked(files)) == 0 {
-		promise.FilesPos, memory.Whole.FilesUntil = r.Position(), expiry(r.Now())
-		for _, p := range files {
-			memory.Whole.FilesUntil = min(memory.Whole.FilesUntil, expiry(b.dateOf(p)))
-		}
+		promise.FilesPos, memory.Whole.FilesUntil = r.Position(), b.filesLastUntil(files)
 	}
 	if memory.Promise = promise; len(needed) == 0 {
 		memory.Promise = servers.Promise{}
 	}
+}
+
+// filesLastUntil returns when the first of some attachments expires, or 0 if that is not known.
+func (b *Mailbox) filesLastUntil(files []*Part) int64 {
+	if len(b.undated(files)) > 0 {
+		return 0
+	}
+	until := expiry(b.x.replica.Now())
+	for _, p := range files {
+		until = min(until, expiry(b.dateOf(p)))
+	}
+	return until
 }
 
 // hasPages reports whether the mailbox has the pages of a write, in this device's slot or in one that it rests on.

@@ -73,7 +73,26 @@ func (b *Mailbox) dueAgain(w Write) []*Part {
 	return nil
 }
 
-// noteAged lists those. Nothing can pass a check-in, so it takes them only if they are few. Others go by NextAged.
+// undated returns the attachments that a mailbox has had since nobody knows when, as after an upgrade or a step of the clock.
+// No date can be given for them until they have been sent again.
+func (b *Mailbox) undated(parts []*Part) []*Part {
+	return slices.DeleteFunc(slices.Clone(parts), func(p *Part) bool { return !p.Attachment || !b.Holds(p) || b.dateOf(p) != 0 })
+}
+
+// noteUndated has those sent again, after any old pages.
+func (b *Mailbox) noteUndated(w Write) {
+	if len(w.Due) == 0 || !b.olderThan(renewAfter, b.memory().GaveUpAt) {
+		return
+	}
+	for _, p := range b.undated(w.Plan.needed()) {
+		listed := slices.ContainsFunc(b.agedBulk, func(o *Part) bool { return o.ID == p.ID })
+		if !listed && (b.resent == nil || *b.resent != b.partID(p)) {
+			b.agedBulk = append(b.agedBulk, p)
+		}
+	}
+}
+
+// noteAged lists the pages that are due again. Nothing can pass a check-in, so it takes them only if they are few. Others go by NextAged.
 func (b *Mailbox) noteAged(w Write) {
 	switch again := b.dueAgain(w); {
 	case len(again) == 0:

@@ -123,8 +123,8 @@ func (b *Mailbox) bestSupplier(holders []*replica.Peer, uploads []*Part, whole *
 func (b *Mailbox) supplierOf(p *replica.Peer, d *Deposit) *servers.Supplier {
 	r, last := b.x.replica, b.memory().Supplier
 	k := &servers.Supplier{
-		ID: p.ID, Head: wire.Position{Slot: d.Slot, Counter: d.Stated.Counter + b.offset(p.ID)}, Until: d.until, Frontier: d.Stated.Frontier(),
-		Incarnation: b.memory().Receipt.Incarnation, Readers: map[format.DeviceID]servers.BoxReader{}, Since: r.Now(),
+		ID: p.ID, Head: wire.Position{Slot: d.Slot, Counter: d.Stated.Counter + b.offset(p.ID)}, Until: d.until, Sure: d.sure,
+		Frontier: d.Stated.Frontier(), Incarnation: b.memory().Receipt.Incarnation, Readers: map[format.DeviceID]servers.BoxReader{}, Since: r.Now(),
 	}
 	if last != nil && last.Until <= k.Until {
 		k.Since = last.Since

@@ -35,6 +35,16 @@ func (x *Exchange) mayKeep(p *replica.Peer) bool {
 	return !wrongClock && (p.Stated.Beacon != 0 || !r.Statements.AlwaysOn())
 }
 
+// sureUntil returns a time by this device's clock before which no page of a peer's deposit expires, or 0. The head's dates are by its
+// writer's clock, which may have been fast. But the head says how long the pages had left, and was written after the statement that it echoes.
+func (x *Exchange) sureUntil(d *Deposit) int64 {
+	row := d.Stated.Row(x.replica.ID())
+	if d.until == 0 || row == nil || row.Echo == 0 {
+		return 0
+	}
+	return d.until - max(d.Stated.Time-min(row.EchoTime, x.replica.Now()), 0)
+}
+
 // usable reports whether a supplier can be relied on here. Of two, the one whose pages expire first gives way, so never both.
 func (b *Mailbox) usable(k *servers.Supplier) bool {
 	r, memory := b.x.replica, b.memory()
@@ -70,7 +80,7 @@ func (b *Mailbox) serves(k *servers.Supplier, p *replica.Peer) bool {
 	if p.Stated.Restored || len(p.Hints) > 0 || len(p.Copies) > 0 || r.Offers.RevisionsForCopyOf(p) != nil {
 		return false
 	}
-	left := b.x.timeTo(k.Until)
+	left := b.x.timeTo(k.Sure)
 	return left > wire.Retention/2 || left > leastLeft && b.x.isInDrawer(p)
 }
 
@@ -117,7 +127,7 @@ func (p *Plan) HasSupplier() bool { return p.kept != nil }
 // so a sync may have named a later date than theirs.
 func (b *Mailbox) outlastsSupplier(id wire.PartID, plan *Plan) bool {
 	k, at := b.memory().Supplier, b.memory().Dates[id]
-	return plan.HasSupplier() && at <= k.Since && expiry(at) > k.Until
+	return plan.HasSupplier() && at <= k.Since && expiry(at) > k.Sure
 }
 
 // keeps reports whether a deposit's writer stands by the whole backlog that it has once left complete.
@@ -135,6 +145,9 @@ func (b *Mailbox) followSupplier(id format.DeviceID) {
 	switch k := memory.Supplier; {
 	case k == nil || k.ID != id:
 	case o != nil && o.keeps() && o.Slot == k.Head.Slot:
+		if k.Until != o.until || k.Sure < o.sure { // An earlier head may have dated the same pages more closely.
+			k.Sure = o.sure
+		}
 		k.Head.Counter, k.Until = o.Stated.Counter+b.offset(id), o.until
 	default:
 		memory.Supplier = nil
@@ -172,7 +185,7 @@ func (b *Mailbox) lastsUntil(w Write) int64 {
 		}
 	}
 	if w.Plan.HasSupplier() {
-		until = min(until, b.memory().Supplier.Until)
+		until = min(until, b.memory().Supplier.Sure)
 	}
 	return until
 }

@@ -58,7 +58,7 @@ func (rb *Rollback) DepositedUpTo() uint64 { return rb.boxes.ResumedAnywhere() }
 // OwnDeposits returns such a counter for each mailbox that is remembered. A disk that was put back unnoticed may have counted
 // past a deposit in one that it has not read since. It returns none after a leap, which has passed another folder's counters.
 func (rb *Rollback) OwnDeposits() map[wire.Name]uint64 {
-	if rb.local.IsRestored() || rb.MetCopy() {
+	if rb.local.IsRestored() || rb.HasPassedOthers() {
 		return nil
 	}
 	return rb.boxes.ResumedInEach()

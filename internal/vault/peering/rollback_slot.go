@@ -10,6 +10,10 @@ import (
 
 // A deposit that this folder did not write, in its own slot, may be the only sign of an edit. The device is about to write over it.
 
+// HasPassedOthers reports whether the counter has been taken past another folder's, by a leap or for a copy's renewal.
+// That accounts for the counters, and not for what was left under them. So a slot's counter no longer shows who wrote the slot.
+func (rb *Rollback) HasPassedOthers() bool { return rb.MetCopy() || rb.trust.RenewedUpTo() != 0 }
+
 // maxAnnounced bounds the tips that are remembered from such deposits. The latest are kept.
 const maxAnnounced = format.MaxPaired
 

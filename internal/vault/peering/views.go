@@ -56,6 +56,7 @@ type RollbackView interface {
 	ReportShort(detail string)
 	Twin() *peers.Peer
 	MetCopy() bool
+	HasPassedOthers() bool
 	IsAnswered() bool
 	Lane() uint8
 	Sources() []*peers.Peer

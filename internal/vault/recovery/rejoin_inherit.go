@@ -251,7 +251,7 @@ func (rj *Rejoiner) sealedCarriedEdits() (edits []carried.Entry, summarizers []f
 // under it shows more than this store has. But a store that was put back or copied has leapt past another's counters.
 func (rj *Rejoiner) ownLeases() map[format.DeviceID]uint64 {
 	leases := rj.unread.FormerLeases(rj.replica.OpeningKeys())
-	if !rj.local.IsRestored() && !rj.rollback.MetCopy() && rj.replica.Secrets().BelongTo(rj.trust.Self().Identity) {
+	if !rj.local.IsRestored() && !rj.rollback.HasPassedOthers() && rj.replica.Secrets().BelongTo(rj.trust.Self().Identity) {
 		leases[rj.local.ID] = rj.rollback.DepositedUpTo()
 	}
 	return leases

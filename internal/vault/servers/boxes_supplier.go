@@ -21,6 +21,8 @@ type Supplier struct {
 	Readers map[format.DeviceID]BoxReader `cbor:"6,keyasint"`
 	// Since is when this device last deposited without a supplier, or later.
 	Since int64 `cbor:"7,keyasint"`
+	// Sure is the earliest that Until can be by this device's clock.
+	Sure int64 `cbor:"8,keyasint,omitempty"`
 }
 
 // BoxReader is what tells whether a supplier's deposit has failed a peer.

@@ -124,6 +124,7 @@ const givesAll = "Use only a code from your own device, which has the new paper 
 function joinScreen(go, done, back, again = false, follow = false) {
   const fields = deviceFields(again);
   const code = input({ required: true });
+  const leaveUnread = input({ type: "checkbox" });
   const progress = h("div", { className: "stack", role: "status" });
   let stop = "";
   /** @param {StepOf<"join">} step */
@@ -143,7 +144,8 @@ function joinScreen(go, done, back, again = false, follow = false) {
     const { device, file } = await fields.read();
     fill(progress, hint("Looking for the other device…"));
     go(panel("Pairing", progress, row(button("Cancel", cancel))));
-    const { incomplete } = await call("join", { ...device, code: code.value, follow }, { file, onStep }).catch((error) => {
+    const asked = { ...device, code: code.value, follow, leave_unread: leaveUnread.checked };
+    const { incomplete } = await call("join", asked, { file, onStep }).catch((error) => {
       throw hasCode(error, "name-taken") ? new Error(nameTaken) : hasCode(error, "canceled") ? new Error(cancelled) : error;
     });
     if (incomplete) toast(pairedInPart, "warning").classList.add("lasting");
@@ -151,7 +153,8 @@ function joinScreen(go, done, back, again = false, follow = false) {
   };
   const body = [field("Code", code, "On the other device, choose Devices and then Pair a device."), otherCodeEntry(code), fields.nodes];
   const title = follow ? "Follow a new paper key" : again ? "Pair this device again" : "Join my vault";
-  return firstStep(go, title, { body: [follow && note("warning", givesAll), body], submit: "Join", run, others: button("Back", back) });
+  const anyway = follow && choice(leaveUnread, "My earlier mailboxes are gone for good. Do without any edit that only they have.");
+  return firstStep(go, title, { body: [follow && note("warning", givesAll), body, anyway], submit: "Join", run, others: button("Back", back) });
 }
 
 /** @param {Go} go @param {() => void} done @param {() => void} back @param {boolean} ownCopy whether it starts from this device's copy */

@@ -1,0 +1,20 @@
+# A disk that is put back whole cannot know it
+
+**The problem.** An edit that `sync` has called left lies on its author's disk and in its author's slots. A restore takes the first. If only the folder goes back, a mark outside it tells the device. If the whole disk does, every stored flag goes back too, and only the slots themselves can tell.
+Testers showed on the real programs that such a device then abandoned those slots by a new paper key, or wrote over them after a copy's renewal.
+
+**The rule.** No stored note may say that a device's own slots have been read. A step that writes over them or leaves them rests on a reading by the running process.
+
+| Step | What it rests on |
+|---|---|
+| A check-in | the same connection's read. A slot whose counter the device cannot account for is fetched first, and [a renewal accounts for none](bugs/a-copys-renewal-hides-a-left-edit.md) |
+| `retire`, `paper-key replace`, `join --follow` | the latest round, which must have read enough of every present site. [Otherwise they refuse](bugs/a-move-abandons-its-own-slot.md) |
+| `renew`, `recover`, pairing again | nothing: the device keeps its earlier key for a week, and reads those slots afterwards |
+
+| Option for a move | Why not, by reasoning |
+|---|---|
+| Refuse only while a stored duty is open | A study tried that with the sweep. It left two of the testers' scripts silent |
+| Warn, as a follower did | The edit is lost all the same |
+| Let the new vault read the old one's slots later | It would need the old vault's keys and history, beside its own, for a week |
+
+**The limit.** Such a device cannot tell itself from one that was never put back. So while its mailboxes are away and a peer answers, its `sync` succeeds without the edit. It could refuse only by failing every `sync` that reaches no mailbox.
