@@ -1525,3 +1525,5 @@ These await a second reader.
 | `TestJudge`, "a stale peer on a dead list" | The place is marked as one that the vault has left. Unmarked, the sync must fail | The same |
 | `TestAPeerIsFoundAtAnyRankThatItUses` | Its map has a site in place of a place | Its cases are unchanged |
 | `TestARestoredKeeperDoesNotOutrankAnEditionThatNoMemberShows`, which was expected to fail | `TestAnEditionThatForgetsThePastAnchorsHidesNoLeftEdit` replaces it | The keeper cannot tell, and still signs. [Devices no longer miss an edit](bugs/a-restored-keeper-signs-before-it-has-caught-up.md) for that |
+| `supplier-expires-for-a-drawer` | The supplier meets the saver just before it deposits. The old story is `supplier-has-not-heard-from-the-saver`, in which the saver uploads all | Nothing in the old story bounded the error of the supplier's clock |
+| `TestAConvictionOutlivesANewPaperKey` | It moves with `ReplacePaperKeyAnyway` | Its only mailbox cannot be read, so a plain move now refuses |

@@ -68,6 +68,9 @@ Each of these has the argument why no program could do better, a second reading 
 
 ## Fixed
 
+- [After a copy's renewal, a restored device writes over its left edit](a-copys-renewal-hides-a-left-edit.md)
+- [A move to a new paper key abandons the device's own slot](a-move-abandons-its-own-slot.md)
+- [`sync` gives a wrong date for left edits](left-until-has-a-wrong-date.md)
 - [`sync` succeeded without a left edit, or failed for nothing, as servers changed](sites-that-a-sync-forgot.md)
 - [A remover, or a recovery, did not read every site](a-remover-reads-too-few-sites.md)
 - [A keeper that is put back from a backup signs before it has caught up, and a sync could then miss an edit](a-restored-keeper-signs-before-it-has-caught-up.md)
