@@ -44,7 +44,7 @@ Each link has the cause.
 - The extension guesses [which masked field](extension-takes-the-wrong-field.md) has the new password, and a site that [scrambles it early](extension-saves-a-scrambled-password.md) can mislead it.
 - In a crowd, a device with no UDP and no gateway is [back on its mailboxes after 12 to 22 s](mailboxes-are-back-late-after-an-outage.md).
 - A device that waits for [a rotted snapshot](what-a-rotted-snapshot-still-costs.md) cannot save.
-- A backup folder that is set [while its disk is not mounted](../backups-that-happen.md#a-folder-that-is-not-mounted) is not noticed.
+- A backup folder that is set [while its disk is not mounted](backups-go-to-an-empty-mount-point.md) is not noticed until that disk is first mounted, unless `/etc/fstab` lists it.
 - [A passkey's request](../unlocking.md) cannot unlock the vault.
 - [`devices retire`](../retiring.md) may ask for a needless `purge --now`.
 - On Windows, a peer [can answer from another address](H5-peer-answers-from-another-address.md).

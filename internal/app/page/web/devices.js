@@ -149,8 +149,17 @@ export function devicesView() {
         o.devices.toSorted((a, b) => rank(a) - rank(b)),
         deviceLine,
       );
-      keep(backups, o.last_backup ? [{ last: o.last_backup, folder: o.backup_folder ?? "", lacks: o.backup_lacks ?? 0 }] : [], ({ last, folder, lacks }) =>
-        hint("Last backed up ", since(last), ", in ", named(folder), lacks ? `. That backup lacks ${lacks} ${lacks === 1 ? "edit" : "edits"}.` : ""),
+      keep(
+        backups,
+        o.last_backup ? [{ last: o.last_backup, folder: o.backup_folder ?? "", lacks: o.backup_lacks ?? 0 }] : [],
+        ({ last, folder, lacks }) =>
+          hint(
+            "Last backed up ",
+            since(last),
+            ", in ",
+            named(folder),
+            lacks ? `. That backup lacks ${lacks} ${lacks === 1 ? "edit" : "edits"}.` : "",
+          ),
       );
       keep(fingerprint, [o.fingerprint], (words) => h("span", {}, words));
       list(browsers, o.browsers, browserLine, o.browsers_fault || "None fills in your logins. To set that up, run `keystead browser install`.");
