@@ -3,6 +3,7 @@ package keystead_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -272,6 +273,57 @@ func TestTheBackupFolder(t *testing.T) {
 		if s.ok(err); len(written) != 1 || written[0].Covered {
 			s.Fatalf("the files are %v", written)
 		}
+	})
+	story("leaves a copy that the owner has made there", func(s shelf) {
+		file := s.save("bank")
+		own := strings.TrimSuffix(file, ".backup") + " (keep).backup"
+		s.ok(os.Link(file, own))
+		s.save("a", "b", "c")
+		s.pass(35)
+		s.has(file, false)
+		s.has(own, true)
+	})
+	for _, wrong := range []int64{-400, 400} {
+		story(fmt.Sprintf("is not aged by starts whose date is off by %d days", wrong), func(s shelf) {
+			before := s.save("bank")
+			s.purge(s.d, "bank")
+			s.save("a", "b", "c")
+			for range 40 {
+				for _, days := range []int64{wrong, -wrong} {
+					s.ahead.Add(days * int64(24*time.Hour))
+					s.rotate()
+				}
+			}
+			s.has(before, true)
+			s.pass(34)
+			s.has(before, false)
+		})
+	}
+	story("makes room after a short backup, though no whole one can be written", func(s shelf) {
+		first := s.save("a")
+		s.pass(1)
+		s.save("b", "c")
+		s.ok(s.d.Close())
+		smallDisk(s.d, reserve)
+		s.reopen(s.d)
+		s.d.Connect()
+		other := s.pair(s.d, s.blank(), "d1")
+		s.attach(other, "a", 1<<20)
+		s.eventually("the lack of room", func() bool { return s.status(s.d).NoRoom })
+		for range 33 {
+			s.ahead.Add(int64(24 * time.Hour))
+			s.refuses(s.d.RotateBackups(s.context(s.d)), keystead.ErrPartial)
+		}
+		s.has(first, true)
+		s.ok(s.d.Close())
+		smallDisk(s.d, 1<<30)
+		s.reopen(s.d)
+		s.d.Connect()
+		s.eventually("the attachment", func() bool { return s.status(s.d).MissingChunks == 0 })
+		ended, cancel := context.WithCancel(context.Background())
+		cancel() // The write then fails, as on a full disk.
+		s.refuses(s.d.RotateBackups(ended), context.Canceled)
+		s.has(first, false)
 	})
 	story("follows changes by itself, and waits for a disk that is not mounted", func(s shelf) {
 		ctx, cancel := context.WithCancel(context.Background())

@@ -16,7 +16,6 @@ import (
 	"keystead.example/keystead/internal/app/cli/prose"
 	"keystead.example/keystead/internal/app/cli/system"
 	"keystead.example/keystead/internal/app/ops"
-	"keystead.example/keystead/internal/names"
 )
 
 // This file is the owner's part in erasing: what it waits for, and confirming removals.
@@ -51,35 +50,33 @@ For a device that asked to be retired, this also says that you asked, so that
 	return cmd
 }
 
-func isNamed(name string) func(keystead.DeviceName) bool {
-	return func(d keystead.DeviceName) bool {
-		return names.Same(d.Name, name) || len(name) >= prose.ShortIDLength && strings.HasPrefix(d.ID, name)
-	}
-}
-
 // confirmRemovals goes through the unconfirmed removals of one device, or with no name all, and returns how many it met.
 // It lists them anew each time, since one that is confirmed settles all others of the same device.
 func (a *app) confirmRemovals(name string, yes bool) (met int, err error) {
 	refused := map[string]error{}
+	ids, err := a.devicesNamed(name)
+	if err != nil {
+		return 0, err
+	}
 	for ; ; met++ {
 		status, err := ask(a, ops.Status)
 		if err != nil {
 			return met, err
 		}
 		left := slices.DeleteFunc(status.Unconfirmed, func(u keystead.UnconfirmedRemoval) bool {
-			return name != "" && !slices.ContainsFunc(slices.Concat(u.Removes, u.Suspends), isNamed(name))
+			return name != "" && !slices.ContainsFunc(slices.Concat(u.Removes, u.Suspends), ids.hasDevice)
 		})
 		i := slices.IndexFunc(left, func(u keystead.UnconfirmedRemoval) bool { return refused[u.ID] == nil })
 		switch {
 		case len(left) == 0:
 			return met, nil
-		case yes && ambiguous(left, name):
+		case yes && ambiguous(left, ids):
 			return met, exit.WithHint(fmt.Errorf("%q names several devices that are out, so --yes confirms none", name), "`keystead status` gives the command for each")
 		case i < 0:
 			return met, refused[left[0].ID]
 		}
 		u := left[i]
-		if refused[u.ID] = a.vouchFor(u, name, yes); refused[u.ID] != nil {
+		if refused[u.ID] = a.vouchFor(u, ids, yes); refused[u.ID] != nil {
 			if a.ctx.Err() != nil {
 				return met, a.ctx.Err()
 			}
@@ -98,11 +95,11 @@ func (a *app) confirmRemovals(name string, yes bool) (met int, err error) {
 
 // ambiguous reports whether a name is that of several devices in some removals, unless those are all renewals. The
 // owner may mean a renewal, and a thief may have removed the new keys since.
-func ambiguous(removals []keystead.UnconfirmedRemoval, name string) bool {
+func ambiguous(removals []keystead.UnconfirmedRemoval, meant named) bool {
 	ids, onlyKeys := map[string]bool{}, true
 	for _, u := range removals {
 		for _, d := range slices.Concat(u.Removes, u.Suspends) {
-			if isNamed(name)(d) {
+			if meant.has(d.ID) {
 				ids[d.ID], onlyKeys = true, onlyKeys && u.NewKeys
 			}
 		}
@@ -111,12 +108,12 @@ func ambiguous(removals []keystead.UnconfirmedRemoval, name string) bool {
 }
 
 // vouchFor fails unless the owner stands behind a removal. A script cannot do that for one which looks like a thief's.
-func (a *app) vouchFor(u keystead.UnconfirmedRemoval, name string, yes bool) error {
+func (a *app) vouchFor(u keystead.UnconfirmedRemoval, meant named, yes bool) error {
 	ifStolen := fmt.Sprintf("if it was not your doing, run `keystead devices remove %s --paper`", prose.ShortID(u.Signer.ID))
 	if u.Retired {
 		return a.vouchForRetiring(u.Removes[0], yes)
 	}
-	other := func(d keystead.DeviceName) bool { return !isNamed(name)(d) }
+	other := func(d keystead.DeviceName) bool { return !meant.has(d.ID) }
 	if yes && (u.SignerOut || slices.ContainsFunc(u.Removes, other)) {
 		return exit.WithHint(fmt.Errorf("%s --yes does not confirm that", u.What), "run the command without --yes; %s", ifStolen)
 	}
@@ -129,10 +126,12 @@ func (a *app) vouchFor(u keystead.UnconfirmedRemoval, name string, yes bool) err
 
 // nothingToConfirm fails if the name is of no device that is out, since its removal may have yet to arrive.
 func (a *app) nothingToConfirm(name string) error {
-	status, err := ask(a, ops.Status)
-	isOut := func(d keystead.Device) bool {
-		return d.State != keystead.Paired && isNamed(name)(keystead.DeviceName{ID: d.ID, Name: d.Name})
+	ids, err := a.devicesNamed(name)
+	if err != nil {
+		return err
 	}
+	status, err := ask(a, ops.Status)
+	isOut := func(d keystead.Device) bool { return d.State != keystead.Paired && ids.has(d.ID) }
 	switch {
 	case err != nil:
 		return err

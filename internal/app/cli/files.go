@@ -11,6 +11,9 @@ import (
 
 // download writes an operation's output stream to out.
 func download[In any](a *app, out outfile.File, op ops.Op[In, ops.None], in In) error {
+	if err := spareBackup(out); err != nil {
+		return err
+	}
 	return out.Write("writing "+out.Name, func(w io.Writer) error {
 		_, err := stream(a, op, in, ops.Streams{Out: w})
 		return err
@@ -20,6 +23,9 @@ func download[In any](a *app, out outfile.File, op ops.Op[In, ops.None], in In) 
 // downloadSealed is download for an encrypted snapshot, during which the vault
 // stands still. A pipe may be slow, so it is fed from a temporary file.
 func downloadSealed[In any](a *app, out outfile.File, op ops.Op[In, ops.None], in In) error {
+	if err := spareBackup(out); err != nil {
+		return err
+	}
 	return a.writeSealed(out, func(w io.Writer) error {
 		_, err := stream(a, op, in, ops.Streams{Out: w})
 		return err

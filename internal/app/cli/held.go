@@ -14,7 +14,6 @@ import (
 	"keystead.example/keystead/internal/app/cli/prose"
 	"keystead.example/keystead/internal/app/cli/system"
 	"keystead.example/keystead/internal/app/ops"
-	"keystead.example/keystead/internal/names"
 )
 
 func (a *app) heldCmd() *cobra.Command {
@@ -87,7 +86,7 @@ func (a *app) settleHeldCmd(verb, short string, settle func([]keystead.Value) er
 		case err != nil:
 			return err
 		case device != "":
-			values, err = writtenBy(values, device)
+			values, err = a.writtenBy(values, device)
 		case !all:
 			values, err = withIDs(values, ids)
 		}
@@ -102,18 +101,11 @@ func (a *app) settleHeldCmd(verb, short string, settle func([]keystead.Value) er
 }
 
 // writtenBy returns one device's values. A removed device's name is free, so two may have had it.
-func writtenBy(values []keystead.Value, device string) ([]keystead.Value, error) {
-	matching := func(match func(keystead.Value) bool) []keystead.Value {
-		return slices.DeleteFunc(slices.Clone(values), func(v keystead.Value) bool { return !match(v) })
-	}
-	found := matching(func(v keystead.Value) bool {
-		return len(device) >= minIDPrefix && strings.HasPrefix(v.DeviceID, device)
-	})
-	if len(found) == 0 {
-		found = matching(func(v keystead.Value) bool {
-			listed, name := names.Normal(v.Device), names.Normal(device)
-			return listed == name || strings.HasPrefix(listed, name+" (via ") || listed == "unknown (checkpoint of "+name+")"
-		})
+func (a *app) writtenBy(values []keystead.Value, device string) (found []keystead.Value, err error) {
+	if found = withDeviceID(values, device); len(found) == 0 {
+		if found, err = a.valuesNamed(values, device); err != nil {
+			return nil, fmt.Errorf("edits of %q: %w", device, err)
+		}
 	}
 	var ids []string
 	for _, v := range found {
@@ -128,6 +120,13 @@ func writtenBy(values []keystead.Value, device string) ([]keystead.Value, error)
 		return found, nil
 	}
 	return nil, fmt.Errorf("edits come from several devices named %q; use an ID: %s", device, prose.Phrases(ids...))
+}
+
+// withDeviceID returns the values whose device has an ID that begins so.
+func withDeviceID(values []keystead.Value, prefix string) []keystead.Value {
+	return slices.DeleteFunc(slices.Clone(values), func(v keystead.Value) bool {
+		return len(prefix) < minIDPrefix || !strings.HasPrefix(v.DeviceID, prefix)
+	})
 }
 
 // sayBrought says what a folder that was paired again had, and the vault lacked.
@@ -162,7 +161,9 @@ func (a *app) offerHeld(h *keystead.HandOver) error {
 // heldOf returns the held values of the device with an ID, if it has any.
 func (a *app) heldOf(id string) ([]keystead.Value, error) {
 	values, err := ask(a, ops.Held)
-	values, _ = writtenBy(values, id)
+	if values = withDeviceID(values, id); len(values) == 0 {
+		return nil, err
+	}
 	return values, err
 }
 

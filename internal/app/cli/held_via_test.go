@@ -7,7 +7,7 @@ import (
 )
 
 func TestADevicesHeldValuesIncludeThoseThatAMoveBrought(t *testing.T) {
-	found, err := writtenBy([]keystead.Value{{Device: "b (via a)"}, {Device: "bb (via a)"}}, "b")
+	found, err := valuesBy([]keystead.Value{{Device: "b (via a)"}, {Device: "bb (via a)"}}, nil, "b")
 	if err != nil || len(found) != 1 {
 		t.Fatal(found, err)
 	}

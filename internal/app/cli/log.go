@@ -17,7 +17,6 @@ import (
 	"keystead.example/keystead/internal/app/cli/exit"
 	"keystead.example/keystead/internal/app/cli/prose"
 	"keystead.example/keystead/internal/app/ops"
-	"keystead.example/keystead/internal/names"
 )
 
 // logFilter picks changes by who made them and when.
@@ -29,11 +28,6 @@ func (f *logFilter) register(cmd *cobra.Command) {
 }
 
 func (f logFilter) empty() bool { return f == logFilter{} }
-
-// names reports whether --device is this device's name or ID.
-func (f logFilter) names(name, id string) bool {
-	return names.Same(f.device, name) || len(f.device) >= prose.ShortIDLength && strings.HasPrefix(id, f.device)
-}
 
 func parseSince(text string) (time.Time, error) {
 	if text == "" {
@@ -54,36 +48,26 @@ func parseSince(text string) (time.Time, error) {
 }
 
 // devicesOf returns the IDs of the devices that --device names, or none if it is not given.
-func (a *app) devicesOf(f logFilter) (ids []string, err error) {
-	if f.device == "" {
-		return nil, nil
-	}
-	status, err := ask(a, ops.Status)
-	if err != nil {
-		return nil, err
-	}
-	for _, d := range status.Devices {
-		if f.names(d.Name, d.ID) {
-			ids = append(ids, d.ID)
-		}
-	}
-	if ids == nil {
+func (a *app) devicesOf(f logFilter) (named, error) {
+	ids, err := a.devicesNamed(f.device)
+	if err == nil && ids == nil && f.device != "" {
 		return nil, exit.WithHint(fmt.Errorf("device %q: %w", f.device, keystead.ErrNotFound), "`keystead devices` lists them")
 	}
-	return ids, nil
+	return ids, err
 }
 
 // needOneDevice refuses a --device that fits several. A removed device's name is free, so its replacement may have it.
 // The keys that one device has had in turn count as one.
 func (a *app) needOneDevice(f logFilter) error {
-	if f.device == "" {
-		return nil
+	ids, err := a.devicesOf(f)
+	if ids == nil {
+		return err
 	}
 	status, err := ask(a, ops.Status)
 	var all []string
 	devices := 0
 	for _, d := range status.Devices {
-		if f.names(d.Name, d.ID) {
+		if ids.has(d.ID) {
 			if all = append(all, fmt.Sprintf("%s (%s)", prose.ShortID(d.ID), cmp.Or(prose.When(d.Renewed, "earlier keys"), string(d.State)))); !d.Renewed {
 				devices++
 			}
@@ -101,9 +85,13 @@ func (a *app) warnOfClocks(f logFilter) error {
 	if f.since == "" {
 		return nil
 	}
+	ids, err := a.devicesOf(f)
+	if err != nil {
+		return err
+	}
 	status, err := ask(a, ops.Status)
 	for _, d := range status.Devices {
-		if d.ClockSkew != 0 && (f.device == "" || f.names(d.Name, d.ID)) {
+		if d.ClockSkew != 0 && (ids == nil || ids.has(d.ID)) {
 			console.Warn("the clock of %q is off by %s, so the times of its edits are estimates", d.Name, prose.Span(d.ClockSkew.Abs()))
 		}
 	}
@@ -119,20 +107,21 @@ func (a *app) changes(f logFilter, limit int) ([]keystead.LogEntry, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := a.devicesOf(f); err != nil {
+	ids, err := a.devicesOf(f)
+	if err != nil {
 		return nil, err
 	}
 	entries, err := call(a, ops.Log, 0)
-	return newest(a.passing(f, entries, since), limit), err
+	return newest(a.passing(ids, entries, since), limit), err
 }
 
-// passing returns the entries that pass a filter, and warns of those that would by their own times.
-func (a *app) passing(f logFilter, entries []keystead.LogEntry, since time.Time) (passed []keystead.LogEntry) {
+// passing returns the entries since a time by some devices, or with none by any. It warns of those that would pass by their own times.
+func (a *app) passing(by named, entries []keystead.LogEntry, since time.Time) (passed []keystead.LogEntry) {
 	var inDoubt []keystead.LogEntry
 	passed = entries[:0]
 	for _, e := range entries {
 		switch {
-		case f.device != "" && !f.names(e.Device, e.DeviceID):
+		case by != nil && !by.has(e.DeviceID):
 		case !e.Time.Before(since):
 			passed = append(passed, e)
 		case !e.Stamped.Before(since):
@@ -192,8 +181,12 @@ func (a *app) withPurges(entries []keystead.LogEntry, f logFilter, limit int) ([
 	if err != nil {
 		return nil, err
 	}
+	ids, err := a.devicesOf(f)
+	if err != nil {
+		return nil, err
+	}
 	purges, err := ask(a, ops.Purges)
-	purges = a.passing(f, purges, since)
+	purges = a.passing(ids, purges, since)
 	if f.device != "" {
 		a.tellOfPurges(purges)
 	}

@@ -10,8 +10,10 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/exit"
 	"keystead.example/keystead/internal/app/cli/outfile"
 	"keystead.example/keystead/internal/app/ops"
+	"keystead.example/keystead/internal/device/backupfile"
 )
 
 // A disk that is put back has no doubt, and its timer may run `backup --force` or `export --force` over the only file with
@@ -42,6 +44,22 @@ func (a *app) guardBackup(out *outfile.File) (verdict keystead.BackupVerdict, er
 		keepEarlier(out)
 	}
 	return verdict, err
+}
+
+// spareBackup refuses to put a bundle or an attachment in a backup's place, since neither holds the vault.
+func spareBackup(out outfile.File) error {
+	if !holdsSomething(out) {
+		return nil
+	}
+	earlier, err := os.Open(out.Name)
+	if err != nil {
+		return err
+	}
+	defer earlier.Close()
+	if backupfile.Begins(earlier) {
+		return exit.WithHint(fmt.Errorf("%s is a backup, which --force does not replace with anything else", out.Name), "choose another name, or delete it first")
+	}
+	return nil
 }
 
 // guardExports does the same for the parts of an export, by what the device remembers of the files that it has written.

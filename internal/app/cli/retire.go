@@ -21,7 +21,6 @@ import (
 	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/device/naming"
 	"keystead.example/keystead/internal/host/storage"
-	"keystead.example/keystead/internal/names"
 )
 
 func (a *app) retireCmd() *cobra.Command {
@@ -125,13 +124,14 @@ func (a *app) confirmRetirements(name string, yes bool) (met bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	ids, err := a.devicesNamed(name)
+	if err != nil {
+		return false, err
+	}
 	var leavers []keystead.Device
 	for _, d := range status.Devices {
-		if slices.ContainsFunc(d.NamesInDoubt, func(had string) bool { return names.Same(had, name) }) {
-			return false, naming.RenamedError(name)
-		}
 		waits := asksToRetire(d) || d.Retirement == keystead.RetirementUnconfirmed && !d.Self
-		if waits && (name == "" || isNamed(name)(keystead.DeviceName{ID: d.ID, Name: d.Name})) {
+		if waits && (name == "" || ids.has(d.ID)) {
 			leavers = append(leavers, d)
 		}
 	}

@@ -39,7 +39,7 @@ func StayOut(c *core.Core, plan removal.RollPlan) []*membership.Member {
 	roster := c.Replica.Roster()
 	own := map[format.DeviceID]bool{}
 	for _, m := range append(slices.Clip(plan.Stay), c.Replica.Self()) {
-		for id := range roster.Ancestry(m) {
+		for id := range roster.Machine(m) {
 			own[id] = true
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 
-	"keystead.example/keystead/internal/lists"
 	"keystead.example/keystead/internal/names"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
@@ -59,42 +58,58 @@ func FindRemovable(c *core.Core, nameOrID string) (format.DeviceID, error) {
 
 // FindAmong is Find, but a name stands only for the devices that byName picks.
 func FindAmong(c *core.Core, nameOrID string, byName func(*membership.Member) bool) (format.DeviceID, error) {
-	matching := func(match func(*membership.Member) bool) []*membership.Member {
-		return slices.DeleteFunc(c.Replica.Strangers.Listed(), func(m *membership.Member) bool { return m.Paper || !match(m) })
-	}
-	found := matching(func(m *membership.Member) bool {
-		return len(nameOrID) >= ShortID && strings.HasPrefix(m.ID.String(), nameOrID)
-	})
-	if len(found) == 0 {
-		if err := checkNotRenamed(c, nameOrID); err != nil {
-			return format.DeviceID{}, err
+	var all []Candidate
+	listed := map[string]format.DeviceID{}
+	for _, m := range c.Replica.Strangers.Listed() {
+		if !m.Paper {
+			listed[m.ID.String()] = m.ID
+			all = append(all, Candidate{Device: Of(m), NamesInDoubt: c.Replica.Eraser.NamesInDoubt(m), OnlyByID: !byName(m)})
 		}
-		found = matching(func(m *membership.Member) bool {
-			return names.Same(m.Name, nameOrID) && byName(m)
-		})
 	}
-	switch len(found) {
-	case 0:
+	switch ids, err := Match(all, nameOrID); {
+	case err != nil:
+		return format.DeviceID{}, err
+	case len(ids) == 0:
 		return format.DeviceID{}, fmt.Errorf("device %q: %w", nameOrID, replica.ErrNotFound)
-	case 1:
-		return found[0].ID, nil
+	case len(ids) == 1:
+		return listed[ids[0]], nil
+	default:
+		return format.DeviceID{}, fmt.Errorf("%q names several devices; use an ID: %s", nameOrID, strings.Join(ids, ", "))
 	}
-	ids := lists.Map(found, func(m *membership.Member) string { return m.ID.String() })
-	return format.DeviceID{}, fmt.Errorf("%q names several devices; use an ID: %s", nameOrID, strings.Join(ids, ", "))
 }
 
-// checkNotRenamed refuses a name that a device has or had, until the owner has confirmed its renames.
-func checkNotRenamed(c *core.Core, name string) error {
-	for _, m := range c.Replica.Roster().Members {
-		if slices.ContainsFunc(c.Replica.Eraser.NamesInDoubt(m), func(had string) bool { return names.Same(had, name) }) {
-			return RenamedError(name)
+// Candidate is a device that the owner may mean.
+type Candidate struct {
+	Device
+	// NamesInDoubt are all that it has had, if the owner has yet to confirm one of its renames.
+	NamesInDoubt []string
+	// OnlyByID says that its name does not stand for it.
+	OnlyByID bool
+}
+
+// Match is the one function that turns what the owner typed into IDs, each once. The start of an ID comes first, since a thief
+// can choose a name that looks like one. It refuses a name that a device has or had, until the owner has confirmed its renames.
+func Match(all []Candidate, nameOrID string) (ids []string, err error) {
+	collect := func(fits func(Candidate) bool) {
+		for _, d := range all {
+			if fits(d) && !slices.Contains(ids, d.ID) {
+				ids = append(ids, d.ID)
+			}
 		}
 	}
-	return nil
+	if collect(func(d Candidate) bool { return len(nameOrID) >= ShortID && strings.HasPrefix(d.ID, nameOrID) }); ids != nil {
+		return ids, nil
+	}
+	isName := func(name string) bool { return names.Same(name, nameOrID) }
+	if slices.ContainsFunc(all, func(d Candidate) bool { return slices.ContainsFunc(d.NamesInDoubt, isName) }) {
+		return nil, renamedError(nameOrID)
+	}
+	collect(func(d Candidate) bool { return !d.OnlyByID && isName(d.Name) })
+	return ids, nil
 }
 
-// RenamedError asks for an ID in place of a name that a thief may have moved.
-func RenamedError(name string) error {
+// renamedError asks for an ID in place of a name that a thief may have moved.
+func renamedError(name string) error {
 	return fmt.Errorf("a device was renamed from or to %q, and you have not confirmed that here: use the ID, which `keystead devices` shows with the earlier names", name)
 }
 

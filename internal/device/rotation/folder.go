@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"time"
 
@@ -73,6 +74,9 @@ func newName(signer format.DeviceID, now time.Time) string {
 	return fmt.Sprintf("%s%s-%.4s", prefixOf(signer), now.UTC().Format(stampLayout), strings.ToLower(rand.Text()))
 }
 
+// ownName matches the whole of what newName gives. A copy that the owner has made and renamed is his own.
+var ownName = regexp.MustCompile(`^` + namePrefix + `[0-9a-f]{8}-\d{8}T\d{6}Z-[a-z2-7]{4}(\.short)?\.backup$`)
+
 // dayOf returns a name's signer and day.
 func dayOf(name string) string {
 	return name[:min(len(name), len(prefixOf(format.DeviceID{}))+dayDigits)]
@@ -83,7 +87,7 @@ func list(dir string, signers map[format.DeviceID]bool) (names []string, err err
 	entries, err := os.ReadDir(dir)
 	for _, e := range entries {
 		for id := range signers {
-			if e.Type().IsRegular() && strings.HasPrefix(e.Name(), prefixOf(id)) && strings.HasSuffix(e.Name(), whole) {
+			if e.Type().IsRegular() && strings.HasPrefix(e.Name(), prefixOf(id)) && ownName.MatchString(e.Name()) {
 				names = append(names, e.Name())
 				break
 			}

@@ -111,7 +111,7 @@ func (k *Keeper) run(ctx context.Context, p *pass) error {
 	if err != nil {
 		return err
 	}
-	latest, found := p.latest()
+	latest, found := p.readOwn(len(p.Files) - 1)
 	if !found || !latest.Equal(p.own) || p.isShort() != p.lacks || !p.lacks && p.Latest == "" {
 		err = k.write(ctx, p)
 	} else if p.lacks {
@@ -125,14 +125,13 @@ func (p *pass) path(i int) string { return filepath.Join(p.Folder, p.Files[i].Na
 
 func (p *pass) isShort() bool { return strings.HasSuffix(p.Files[len(p.Files)-1].Name, short) }
 
-// latest reads the last file, and finds nothing unless that is as this store wrote it.
-func (p *pass) latest() (recovery.Inventory, bool) {
-	if len(p.Files) == 0 {
+// readOwn reads one of the files, and finds nothing unless that is as this store wrote it.
+func (p *pass) readOwn(i int) (recovery.Inventory, bool) {
+	if i < 0 {
 		return recovery.Inventory{}, false
 	}
-	last := len(p.Files) - 1
-	label, sum, found := read(p.path(last), p.home)
-	return label, found && sum == p.Files[last].Sum
+	label, sum, found := read(p.path(i), p.home)
+	return label, found && sum == p.Files[i].Sum
 }
 
 // takeStock makes the notes match the folder. A file that they lack was written by a disk that has since been put back, or by
@@ -183,15 +182,19 @@ func (k *Keeper) write(ctx context.Context, p *pass) error {
 	return nil
 }
 
-// prune deletes each file that the latest supersedes, once the next has stood for keptFor. Until then it may be the last from before
+// prune deletes each file that the latest whole one supersedes, once the next has stood for keptFor. Until then it may be the last from before
 // a purge or a removal. One that is not the last of its day goes at once, if the device can see that it is neither.
 func (k *Keeper) prune(p *pass) (err error) {
-	if len(p.Files) <= alwaysKept || p.isShort() {
+	if p.lacks {
 		return nil
 	}
-	latest := sync.OnceValues(p.latest)
+	last := len(p.Files) - 1
+	for last >= 0 && strings.HasSuffix(p.Files[last].Name, short) { // The doubt has ended, and the disk may be too full for a whole one.
+		last--
+	}
+	latest := sync.OnceValues(func() (recovery.Inventory, bool) { return p.readOwn(last) })
 	var gone []string
-	for i := range len(p.Files) - alwaysKept {
+	for i := range last + 1 - alwaysKept {
 		next := p.Files[i+1]
 		expired := time.Duration(p.age-next.Age)*time.Millisecond >= keptFor
 		// One that has stayed for two days is not read again at each pass.

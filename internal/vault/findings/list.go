@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/kv"
@@ -21,6 +22,7 @@ type List struct {
 	raised  []Finding // since the last TakeRaised
 	unsaved []string  // the IDs of those that were resolved lazily
 	implied func() []Finding
+	spared  func(*Finding) bool
 }
 
 // NewList returns an empty list.
@@ -112,7 +114,11 @@ func (l *List) Report(found Finding) {
 	l.raised = append(l.raised, *f)
 }
 
-// makeRoom forgets the least important finding when there are too many.
+// Spare gives the test for open findings that no other may push out. Far fewer than MaxFindings may pass it.
+func (l *List) Spare(test func(*Finding) bool) { l.spared = test }
+
+// makeRoom forgets the least important finding when there are too many. Among equals it takes one of the commonest sort,
+// so that a flood, as of a thief's renames, pushes out only its own.
 func (l *List) makeRoom() {
 	if len(l.all) < MaxFindings {
 		return
@@ -121,14 +127,33 @@ func (l *List) makeRoom() {
 		if f.Acknowledged || f.Resolved {
 			return 2 * int(f.Kind.Severity())
 		}
+		if l.spared != nil && l.spared(f) {
+			return 2*int(Alarm) + 4
+		}
 		if f.Kind == Membership { // It waits for a person, so nothing that he has dealt with may push it out.
 			return 2*int(Warning) + 3
 		}
 		return 2*int(f.Kind.Severity()) + 3
 	}
-	least := slices.MinFunc(l.all, func(a, b *Finding) int { return cmp.Or(weight(a)-weight(b), cmp.Compare(a.Last, b.Last)) })
+	weights, counts := map[*Finding]int{}, map[string]int{}
+	for _, f := range l.all {
+		weights[f] = weight(f)
+		counts[f.sort()]++
+	}
+	least := slices.MinFunc(l.all, func(a, b *Finding) int {
+		return cmp.Or(weights[a]-weights[b], counts[b.sort()]-counts[a.sort()], cmp.Compare(a.Last, b.Last))
+	})
 	l.all = slices.DeleteFunc(l.all, func(f *Finding) bool { return f == least })
 	l.local.Tx.Put(kv.Findings, []byte(least.ID), nil)
+}
+
+// sort is a finding's kind, and for a notice also the kind of change.
+func (f *Finding) sort() string {
+	if f.Kind != Membership {
+		return fmt.Sprint(f.Kind)
+	}
+	change, _, _ := strings.Cut(f.Detail, " ")
+	return fmt.Sprint(f.Kind, " ", change)
 }
 
 func (l *List) Resolve(kind Kind, device format.DeviceID) {

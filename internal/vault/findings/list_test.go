@@ -68,3 +68,19 @@ func TestAnUnansweredNoticeOutlastsWhatWasDealtWith(t *testing.T) {
 		t.Error("the notice is forgotten")
 	}
 }
+
+func TestAFloodPushesOutOnlyItsOwnSort(t *testing.T) {
+	l := NewList(local.New(nil))
+	open := []Finding{{Kind: Membership, Devices: []format.DeviceID{{1}, {2}}, Detail: "remove"}, {Kind: Copied, Devices: []format.DeviceID{{1}}}}
+	for _, f := range open {
+		l.Report(f)
+	}
+	for i := range 2 * MaxFindings {
+		l.Report(Finding{Kind: Membership, Devices: []format.DeviceID{{1}, {1}}, Detail: OfRename(format.Hash{byte(i)})})
+	}
+	for _, f := range open {
+		if l.Get(f.Name()) == nil {
+			t.Errorf("%+v is forgotten", f)
+		}
+	}
+}

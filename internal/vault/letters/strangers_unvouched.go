@@ -19,7 +19,7 @@ func (sl *Strangers) Unvouched() (members []*membership.Member) {
 		return nil
 	}
 	roster := sl.trust.Roster()
-	trusted := slices.AppendSeq(slices.Clone(sl.state.Kept), maps.Keys(roster.Ancestry(sl.trust.Self())))
+	trusted := slices.AppendSeq(slices.Clone(sl.state.Kept), maps.Keys(roster.Machine(sl.trust.Self())))
 	ousted := func(m *membership.Member) bool { return slices.Contains(sl.state.Ousted, m.ID) }
 	for _, m := range roster.Members {
 		if m.Paired() && roster.DescendsAround(m, trusted, ousted) {
@@ -32,7 +32,7 @@ func (sl *Strangers) Unvouched() (members []*membership.Member) {
 // DoubtPairedBy follows the owner's removal of some devices.
 func (sl *Strangers) DoubtPairedBy(removed ...format.DeviceID) {
 	for _, id := range removed {
-		folder := sl.trust.Roster().Ancestry(sl.trust.Roster().Get(id))
+		folder := sl.trust.Roster().Machine(sl.trust.Roster().Get(id))
 		sl.state.Kept = slices.DeleteFunc(sl.state.Kept, func(kept format.DeviceID) bool { return folder[kept] })
 		sl.state.Ousted = slices.AppendSeq(sl.state.Ousted, maps.Keys(folder))
 	}

@@ -8,7 +8,7 @@ func (r *Roster) HostedBy(host *Member) (browsers []*Member) {
 	if host == nil {
 		return nil
 	}
-	folder := r.Ancestry(host)
+	folder := r.Machine(host)
 	for _, m := range r.Members {
 		if m.Paired() && m != host && m.Browser != nil && m.Browser.Host != nil && (folder[*m.Browser.Host] || host.Browser == nil && r.HostUnknown(m)) {
 			browsers = append(browsers, m)
@@ -22,7 +22,7 @@ func (r *Roster) HostedBy(host *Member) (browsers []*Member) {
 func (r *Roster) HostUnknown(browser *Member) bool {
 	paired := false
 	for _, m := range r.Members {
-		if !r.Ancestry(m)[*browser.Browser.Host] {
+		if !r.Machine(m)[*browser.Browser.Host] {
 			continue
 		}
 		if m.PairedAgain != nil || !m.Paired() && !r.onlyReplaced(m) {

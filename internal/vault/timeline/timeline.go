@@ -58,10 +58,22 @@ func (tl *Timeline) Waiting() bool { return tl.waiting }
 // GrowOlder follows each reading of the clock.
 func (tl *Timeline) GrowOlder() {
 	if tl.state.AgedAt != 0 {
+		tl.state.Age += min(tl.local.Since(tl.countedUntil()), local.Day).Milliseconds()
 		tl.noteSlips(tl.state.AgedAt)
-		tl.state.Age += min(tl.local.Since(tl.state.AgedAt), local.Day).Milliseconds()
 	}
 	tl.state.AgedAt = tl.local.Wall
+}
+
+// countedUntil returns the reading from which the time until now is new. A clock that has stepped back, and now comes to within
+// a day of where it was or passes that, has been counted up to there. Otherwise each start with a wrong date would add a day.
+func (tl *Timeline) countedUntil() int64 {
+	until := tl.state.AgedAt
+	for _, s := range tl.state.Slips {
+		if s.Until == 0 && s.From <= tl.local.Wall+local.Day.Milliseconds() {
+			until = max(until, s.From)
+		}
+	}
+	return until
 }
 
 // KeepAge saves the age often enough that a crash does not set it back.

@@ -31,7 +31,18 @@ type Acts struct {
 
 // NewActs returns an Acts that has none.
 func NewActs(store *local.Store, found *findings.List) *Acts {
-	return &Acts{local: store, findings: found, stored: map[format.Hash]*Act{}}
+	ac := &Acts{local: store, findings: found, stored: map[format.Hash]*Act{}}
+	found.Spare(ac.announcesPaired)
+	return ac
+}
+
+// announcesPaired reports whether a finding is the notice of the pairing of a device that is still paired.
+func (ac *Acts) announcesPaired(f *findings.Finding) bool {
+	if f.Kind != findings.Membership || f.Detail != format.Admit.String() || len(f.Devices) != 2 || ac.roster == nil {
+		return false
+	}
+	m := ac.roster.Get(f.Devices[1])
+	return m != nil && m.Paired()
 }
 
 // Load reads the stored acts. Their signatures were checked when they arrived.
