@@ -68,9 +68,11 @@ Each of these has the argument why no program could do better, a second reading 
 
 ## Fixed
 
+- [A machine that `renew --keep-old` made was taken for its original](a-copy-is-taken-for-its-original.md)
 - [After a copy's renewal, a restored device writes over its left edit](a-copys-renewal-hides-a-left-edit.md)
 - [A move to a new paper key abandons the device's own slot](a-move-abandons-its-own-slot.md)
 - [`sync` gives a wrong date for left edits](left-until-has-a-wrong-date.md)
+- [A thief's renames pushed out the notice of his pairing](renames-push-out-a-notice.md)
 - [`sync` succeeded without a left edit, or failed for nothing, as servers changed](sites-that-a-sync-forgot.md)
 - [A remover, or a recovery, did not read every site](a-remover-reads-too-few-sites.md)
 - [A keeper that is put back from a backup signs before it has caught up, and a sync could then miss an edit](a-restored-keeper-signs-before-it-has-caught-up.md)
@@ -878,9 +880,11 @@ Each of these has the argument why no program could do better, a second reading 
 - [A split export deleted the owner's numbered copies](split-export-deletes-numbered-copies.md)
 - [The ssh-agent dropped good keys, and signed with SHA-1](ssh-agent-gives-up-too-soon.md)
 - [Three things put off `stale`](stale-is-put-off.md)
+- [Starts with a wrong date used up the 30 days](starts-with-a-wrong-date-age-the-store.md)
 - [`status --check` hid a local-only edit behind a doubt](status-check-hides-a-local-only-edit.md)
 - [`status` said "ok" above its own error, and beside an unanswered notice](status-said-ok-above-an-error.md)
 - [Devices that count each other as strangers pass the idle budget on a lossy link](strangers-chatter-on-a-lossy-link.md)
+- [Swapped names fooled `held`, `log` and `undo`](swapped-names-fool-held-and-undo.md)
 - [Beside a daemon, `sync` skipped a mailbox that was back](sync-beside-a-daemon-skips-a-mailbox.md)
 - [`sync` dropped a left edit when it heard of its author's restore during the fetch](sync-drops-a-left-edit-when-the-restore-is-heard-second.md)
 - [`sync` exited 0 before it had dialled a mailbox whose UDP was newly filtered](sync-ends-before-a-spared-mailbox-is-dialled.md)
@@ -922,6 +926,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [The page saved a short backup with no warning, during a long fetch](the-pages-backup-is-short-during-a-fetch.md)
 - [The paper key missed a value that a purge took beside a false snapshot](the-paper-key-missed-a-value-beside-a-false-snapshot.md)
 - [The probe passes a mailbox that refuses every deposit](the-probe-passes-a-full-mailbox.md)
+- [The rotation deleted the owner's copy, and nothing on a full disk](the-rotation-deletes-the-owners-copy.md)
 - [The ssh-agent signed with a passkey's private key, and listed one key twice](the-ssh-agent-signs-with-a-passkey.md)
 - [The web app overlooked the owner's own servers](the-web-app-overlooked-own-servers.md)
 - [The year benchmark waited for a password that its device could not get](the-year-benchmark-waits-for-a-password-it-cannot-get.md)
