@@ -194,3 +194,23 @@ func TestADraftIsNeverTakenForTheLogin(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUpdateOfOneAccountInAConflictKeepsTheOther(t *testing.T) {
+	r := newRig(t)
+	base := must(r.vault.Get("Bank")).Version
+	r.put("Bank", "password", "ann's")
+	must(r.vault.Put(keystead.Change{Path: "Bank", Base: base, Set: map[string]string{"username": "bob", "password": "bob's"}}))
+	for _, choice := range must(r.List(Form{Address: bank})).List {
+		if choice.Login == "ann" {
+			must(r.Save(Form{Address: bank, Login: "ann", Password: "ann's next", Choice: &choice}))
+		}
+	}
+	filled := map[Filling]bool{}
+	for _, choice := range must(r.List(Form{Address: bank})).List {
+		got := must(r.Fill(Form{Address: bank, Choice: &choice}))
+		filled[Filling{Login: got.Login, Password: got.Password}] = true
+	}
+	if !filled[Filling{Login: "bob", Password: "bob's"}] || !filled[Filling{Login: "ann", Password: "ann's next"}] {
+		t.Error(filled)
+	}
+}

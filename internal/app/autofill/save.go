@@ -136,7 +136,7 @@ func (g *Given) noteSaved(ctx context.Context, vault ops.Caller, t Typed) {
 //
 // If the record is not one for the form's site, the login is saved as a new one. The record may have been deleted or
 // moved since, and after a redirect the extension offers to update the next page's. So is one that has another site's
-// login in a conflict, which the page was not given and an edit would replace.
+// login in a conflict, which the page was not given and an edit would replace, or another account's.
 func (g Given) update(ctx context.Context, vault ops.Caller, t Typed) ([]keystead.Change, error) {
 	at := Place{Address: t.Address}
 	page, _ := site.Parse(t.Address)
@@ -147,7 +147,7 @@ func (g Given) update(ctx context.Context, vault ops.Caller, t Typed) ([]keystea
 	if err != nil {
 		return nil, err
 	}
-	i := slices.IndexFunc(records, func(r keystead.Record) bool { return r.ID == g.ID && !r.Mixed })
+	i := slices.IndexFunc(records, func(r keystead.Record) bool { return r.ID == g.ID && !r.Mixed && !hasSeveralAccounts(r) })
 	if i < 0 {
 		return t.creation(ctx, vault)
 	}
@@ -172,6 +172,13 @@ func (g Given) update(ctx context.Context, vault ops.Caller, t Typed) ([]keystea
 		return nil, nil
 	}
 	return []keystead.Change{{Path: g.path, Base: g.version, Set: set}}, nil
+}
+
+// hasSeveralAccounts reports whether a conflict has passwords under different names.
+func hasSeveralAccounts(r keystead.Record) bool {
+	return slices.Contains(r.Conflicts, "password") && slices.ContainsFunc(r.Sides, func(s keystead.Side) bool {
+		return (Offer{Fields: s.Fields}).Login() != (Offer{Fields: r.Sides[0].Fields}).Login()
+	})
 }
 
 // creation makes a record at FOLDER/SITE/USER, with a number if that is taken. It stores the site alone, since

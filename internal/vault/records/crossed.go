@@ -20,6 +20,8 @@ type crossing struct {
 	writes Heads
 	// notes are those of KeyCrossed. A move and a purge of the history forget who had seen what, so they write down the pairs that had crossed.
 	notes Heads
+	// copied is set if a note says what the authors of some copies had seen.
+	copied *branches
 }
 
 // crossingOf returns nothing for a record whose secrets and addresses all came in one edit, as most did.
@@ -29,7 +31,9 @@ func (s *State) crossingOf(r *Merged) (x crossing, ok bool) {
 	}
 	x.s, x.heads = s, r.Heads(nil)
 	x.notes = x.heads.Of(codec.KeyCrossed)
-	ok = len(x.notes) > 0
+	if ok = len(x.notes) > 0; x.heads.Has(codec.KeySight) {
+		x.copied, ok = new(s.ancestryOf(r)), true
+	}
 	for _, c := range r.History() {
 		for w := range c.Writes() {
 			if w.Key[0] != codec.TagField || w.IsRival() || !r.Remembers(w) {
@@ -55,6 +59,12 @@ func (x crossing) original(c *Change) *Change {
 // areApart reports whether neither change's author had seen the other. It is false where the history no longer shows that,
 // since an ordinary login must not be doubted for good once its history has been purged or moved.
 func (x crossing) areApart(a, b *Change) bool {
+	if x.isBrought(a) || x.isBrought(b) {
+		return !x.heads.HistoryPurged() && !x.copied.saw(Write{Of: a}, Write{Of: b}) && !x.copied.saw(Write{Of: b}, Write{Of: a})
+	}
+	if x.copied != nil && a.isMoved() && b.isMoved() { // The move has noted the pairs that had crossed.
+		return false
+	}
 	earlier, later := x.original(a), x.original(b)
 	if NewestFirst(earlier, later) < 0 {
 		earlier, later = later, earlier
@@ -79,6 +89,12 @@ func (x crossing) areApart(a, b *Change) bool {
 		}
 	}
 	return true
+}
+
+// isBrought reports whether a change has a value that a follower brought, with a note of what its author had seen.
+func (x crossing) isBrought(c *Change) bool {
+	_, isAccepted := c.Accepts()
+	return isAccepted && x.copied != nil && x.copied.noted[c] != nil
 }
 
 // isLastEdit reports whether a change has the mark of an edit, and no later edit has seen that.
@@ -120,7 +136,7 @@ func (x crossing) wereTogether(secret Write, fits func(Write) bool) bool {
 			if fits(address) && !isGone && !x.wasReplacedFor(saved, address) {
 				return true
 			}
-			if NewestFirst(saved.Of, address.Of) <= 0 {
+			if NewestFirst(saved.Of, address.Of) <= 0 || x.isBrought(saved.Of) && x.copied.saw(saved, address) {
 				replaced[address.Key] = append(replaced[address.Key], address)
 			}
 		}
@@ -181,23 +197,20 @@ func (s *State) isCrossed(r *Merged, page site.Page, l Login) bool {
 	return len(x.unseen(given, func(w Write) bool { return w.bringsPage(page) })) > 0
 }
 
-// crossedPairs yields each shown secret of a record with each shown address or pattern that was saved without sight of it.
+// crossedPairs leaves out what a rebuilt record sets apart. It yields each present secret of a record with each address or pattern that was saved without sight of it.
 func (s *State) crossedPairs(r *Merged) iter.Seq2[Write, Write] {
 	return func(yield func(secret, address Write) bool) {
 		x, ok := s.crossingOf(r)
 		if !ok {
 			return
 		}
-		var shown Heads
-		for of := range r.Heads(nil).ByKey() {
-			shown = append(shown, of[0])
-		}
-		for _, address := range slices.DeleteFunc(slices.Clone(shown), func(w Write) bool { return !w.bringsPages() }) {
+		present := slices.DeleteFunc(slices.Clone(x.heads), s.Apart(r).Has)
+		for _, address := range slices.DeleteFunc(slices.Clone(present), func(w Write) bool { return !w.bringsPages() || w.IsRival() }) {
 			page, err := site.ParsePage(address.Value)
 			fits := func(w Write) bool {
 				return w.Value == address.Value || err == nil && address.isAddress() && w.bringsPage(page)
 			}
-			for _, secret := range x.unseen(shown, fits) {
+			for _, secret := range x.unseen(present, fits) {
 				if !yield(secret, address) {
 					return
 				}
@@ -206,7 +219,7 @@ func (s *State) crossedPairs(r *Merged) iter.Seq2[Write, Write] {
 	}
 }
 
-// CrossedAddresses names the fields whose addresses or patterns were saved without sight of one of a record's shown secrets.
+// CrossedAddresses names the fields whose addresses or patterns were saved without sight of one of a record's present secrets.
 func (s *State) CrossedAddresses(r *Merged) (fields []string) {
 	for _, address := range s.crossedPairs(r) {
 		fields = append(fields, strings.Clone(address.Key[1:]))
@@ -219,7 +232,7 @@ func crossedPair(secret, address Write) string {
 	return "\n" + secret.Key[1:] + "\t" + address.Key[1:] + "\n"
 }
 
-// CrossedNote returns the write that a move or a purge of the history gives a record whose secrets and addresses have crossed.
+// CrossedNote returns the write that a record whose secrets and addresses have crossed gets when it is written anew, or its history is purged.
 func (s *State) CrossedNote(r *Merged) (note codec.Cell, isCrossed bool) {
 	for secret, address := range s.crossedPairs(r) {
 		if pair := crossedPair(secret, address); len(note.Value)+len(pair) <= codec.MaxValue {

@@ -58,15 +58,31 @@ type branches struct {
 	accepted map[*Change][]*Change
 	putBack  map[Slot]Write
 	splits   []siteSplit
+	// noted has the changes whose parents a note gives. See sight.go.
+	noted map[*Change][]*Change
+	// inLines says that a move has left several devices' changes with no note, so that none is known to have seen another's.
+	inLines bool
 }
 
 func (s *State) branchesOf(r *Merged) branches {
-	b := branches{map[string]Heads{}, map[*Change][]*Change{}, map[*Change]map[*Change]bool{}, map[*Change][]*Change{}, map[Slot]Write{}, nil}
+	b := s.ancestryOf(r)
+	b.splits = b.findSplits(r.Heads(nil))
+	return b
+}
+
+// ancestryOf is branchesOf without the splits.
+func (s *State) ancestryOf(r *Merged) branches {
+	b := branches{
+		writes: map[string]Heads{}, parents: map[*Change][]*Change{}, seen: map[*Change]map[*Change]bool{},
+		accepted: map[*Change][]*Change{}, putBack: map[Slot]Write{}, noted: r.notedSight(),
+	}
 	// A move to a new vault puts all old values in one line, whoever had seen them. But it makes one edit of each
-	// device's changes, and a device has seen its own.
+	// device's changes, and a device has seen its own. That is all there is to go by where it has left no note.
 	later, repeated := map[uint64]*Change{}, map[uint64]Heads{}
 	for _, c := range slices.SortedFunc(r.All(), NewestFirst) {
-		if c.Header().Flags&codec.ChangeMoved == 0 {
+		if noted, is := b.noted[c]; is {
+			b.parents[c] = noted
+		} else if !c.isMoved() {
 			b.parents[c] = slices.Collect(s.ParentsOf(c))
 		} else {
 			b.parents[later[c.src.Edit]], later[c.src.Edit] = []*Change{c}, c
@@ -85,6 +101,7 @@ func (s *State) branchesOf(r *Merged) branches {
 			}
 		}
 	}
+	b.inLines = len(later) > 1
 	for _, writes := range b.writes {
 		for _, w := range slices.Backward(writes) {
 			isFirst := func(first Write) bool {
@@ -95,7 +112,6 @@ func (s *State) branchesOf(r *Merged) branches {
 			}
 		}
 	}
-	b.splits = b.findSplits(r.Heads(nil))
 	return b
 }
 
@@ -267,7 +283,7 @@ func (b branches) beside(w Write, rivals, of Heads) (Write, bool) {
 	if w.Key != keyPassword || !slices.ContainsFunc(rivals, related(of[0])) {
 		return of[0], true
 	}
-	if had := b.had(w, of[0].Key); len(had) == 1 && w.Of.Header().Flags&codec.ChangeMoved == 0 {
+	if had := b.had(w, of[0].Key); len(had) == 1 && (!w.Of.isMoved() || b.noted[w.Of] != nil || !b.inLines) {
 		return had[0], true
 	}
 	return of[0], of[0].Of.Header().Record == w.Of.Header().Record // A twin's value is of another login.

@@ -61,8 +61,11 @@ func (p Page) segments() string {
 // climbs reports whether a path has "..", and so may not be under what it begins with.
 func (p Page) climbs() bool { return strings.Contains(p.segments()+"/", "/../") }
 
-// isAtOrUnder errs towards yes: it takes no notice of the scheme, the port, the query or the case of letters.
+// isAtOrUnder errs towards yes: it takes no notice of the scheme, the port, the query or the case of letters,
+// nor of the ".git" with which a remote's path ends and the browser's does not.
 func (p Page) isAtOrUnder(other Page) bool {
-	folder := func(p Page) string { return strings.TrimSuffix(path.Clean(p.segments()), "/") + "/" }
+	folder := func(p Page) string {
+		return strings.ReplaceAll(strings.TrimSuffix(path.Clean(p.segments()), "/")+"/", ".git/", "/")
+	}
 	return p.host == other.host && strings.HasPrefix(folder(p), folder(other))
 }

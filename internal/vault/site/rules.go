@@ -234,7 +234,7 @@ func withholds(name, value string, p Page) bool {
 		return err != nil || p.isAtOrUnder(blocked)
 	case FieldBlockedPattern:
 		pattern := compile(value)
-		return pattern == nil || pattern.MatchString(p.address())
+		return pattern == nil || pattern.MatchString(p.address()) || pattern.MatchString(strings.TrimSuffix(p.address(), ".git"))
 	}
 	return false
 }

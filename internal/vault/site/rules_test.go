@@ -50,6 +50,8 @@ func TestRules(t *testing.T) {
 		{fields{"url pattern": `^https://(?!x)a\.test`}, "", "a.test"},
 		{fields{"url": "a.test", "never fill on2": "http://ads.a.test"}, "a.test,x.ads.a.test", "ads.a.test/x"},
 		{fields{"url": "a.test", "never fill on": "a.test/forum/"}, "a.test,a.test/forums", "a.test/forum,a.test//Forum/x?y,a.test/x/../forum"},
+		{fields{"url": "a.test", "never fill on": "a.test/x", "never fill on2": "a.test/y.git"}, "a.test/xy.git", "a.test/x.git,a.test/y"},
+		{fields{"url": "a.test", "never fill on pattern": "/x$"}, "a.test/xy.git", "a.test/x.git"},
 		{fields{"url": "a.test", "never fill on": "not one"}, "", "a.test"},
 		{fields{"url": "a.test", "never fill on pattern": `/~`}, "a.test", "a.test/~ann"},
 		{fields{"url": "a.test", "never fill on pattern": `(`}, "", "a.test"},

@@ -79,6 +79,7 @@ const (
 	KeyImported = "i" // the fingerprint of the entry that the record was made from
 	KeySource   = "v" // which item of another product it is; see transfer/source.go
 	KeyPurge    = "x"
+	KeySight    = "b" // what the authors of some copied changes had seen; see records/sight.go
 	KeyCrossed  = "q" // which secrets and addresses had crossed before the parents were forgotten; see records/crossed.go
 
 	// The values of these are lists of Mention.

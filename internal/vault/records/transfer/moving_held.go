@@ -35,6 +35,7 @@ func Bring(s *records.State, now int64, random io.Reader, from FormerVault) (d r
 		}
 		b.name(news)
 		b.bridge(r, news)
+		b.noteSight(r, news)
 	}
 	m.bringPurges(had)
 	m.object(objections)
@@ -456,7 +457,7 @@ func (b *bringing) hold(w records.Write, replaces []codec.ChangeID) codec.Change
 	b.hint = cmp.Or(c.Hint(), b.hint)
 	b.clock = min(max(b.clock, b.to.Clock())+1, codec.MaxClock)
 	b.lastClock = max(b.lastClock, b.clock)
-	h, made := codec.Header{Record: w.Of.Header().Record, Clock: b.clock, Time: w.Of.Header().Time}, map[string]codec.ChangeID{}
+	h, made := edit.Repeating(w.Of, codec.Header{Record: w.Of.Header().Record, Clock: b.clock}, 0), map[string]codec.ChangeID{}
 	if c.Key == codec.KeyPurge { // The clocks are not those of the old vault.
 		c, h.Flags = codec.PurgeCell(w.PurgesHistory()), codec.ChangeExact
 	}

@@ -90,6 +90,7 @@ type revival struct {
 	unsure   bool
 	held     []records.Write
 	apart    records.Apart
+	sight    records.Sight
 	// lives has its marks of life, if it comes back whole and as it surely ended.
 	lives []string
 	// guessed is the record, if a device that was unsure has brought it back and was right. It needs only its path.
@@ -133,7 +134,7 @@ func (v *Vanished) due(u Unpurging) (due []revival) {
 			continue
 		}
 		marks[mark], marks[mark[:halfMark]] = true, true // Two devices may have purged it at once.
-		due = append(due, revival{Merged: c.Merged, mark: mark, unsure: c.unsure, held: c.held, apart: c.apart, lives: lives})
+		due = append(due, revival{Merged: c.Merged, mark: mark, unsure: c.unsure, held: c.held, apart: c.apart, sight: c.sight, lives: lives})
 	}
 	return due
 }
@@ -243,6 +244,7 @@ func revive(e *edit.Editor, r revival, lacks func(records.Write) bool) {
 	e.WantItems(h.ItemsWithIDs()...)
 	var last *records.Change
 	others := map[string][]codec.ChangeID{} // those that must not stay, such as another site's values
+	copies := records.Copies{}
 	e.Backwards(func() {
 		for _, c := range slices.Backward(history) {
 			old := c.Header()
@@ -264,6 +266,7 @@ func revive(e *edit.Editor, r revival, lacks func(records.Write) bool) {
 				e.Chunks = chunks // Only current attachments count against the vault's limit.
 				credited := map[codec.ChangeID]bool{}
 				for _, w := range writes {
+					copies.Add(c, made[w.Key])
 					if id := made[w.Key]; w.Notable() && !credited[id] {
 						credited[id] = true
 						e.Credit(id, w)
@@ -293,7 +296,10 @@ func revive(e *edit.Editor, r revival, lacks func(records.Write) bool) {
 	}
 	if len(others) > 0 {
 		step++
-		setApart(e, e.Header(id, step), h, r.apart, others)
+		setApart(e, e.Header(id, step), h, r.apart, others, copies)
+	}
+	if len(copies) > 1 {
+		emitSight(e, e.Header(id, step+1), append(r.sight.Notes(copies, nil), r.sight.Crossed...))
 	}
 	chunks := e.Chunks
 	for _, w := range slices.DeleteFunc(r.held, lacks) { // As a past reserve it is in the history, and can never apply by itself.
@@ -323,18 +329,20 @@ func revive(e *edit.Editor, r revival, lacks func(records.Write) bool) {
 }
 
 // setApart renames the values of another site, and puts each field's own in the place of some new changes. Each key is written alone, as in revivable.
-func setApart(e *edit.Editor, at codec.Header, h records.Heads, apart records.Apart, written map[string][]codec.ChangeID) {
+func setApart(e *edit.Editor, at codec.Header, h records.Heads, apart records.Apart, written map[string][]codec.ChangeID, copies records.Copies) {
 	for of := range h.ByKey() {
-		own := codec.UnsetCell(of[0].Key)
+		own, made := records.Write{Cell: codec.UnsetCell(of[0].Key)}, map[string]codec.ChangeID{}
 		for _, w := range slices.Backward(of) {
 			if apart.Has(w) {
 				e.Emit(at, []edit.Staged{{Cell: apart.Renamed(w).Cell, Fresh: true}}, nil)
 			} else {
-				own = w.Cell
+				own = w
 			}
 		}
 		if ids := written[of[0].Key]; ids != nil {
-			e.Emit(at, []edit.Staged{{Cell: own, Replaces: ids}}, nil)
+			if e.Emit(at, []edit.Staged{{Cell: own.Cell, Replaces: ids}}, made); own.Of != nil {
+				copies.Add(own.Of, made[own.Key])
+			}
 		}
 	}
 }
@@ -346,7 +354,7 @@ func revivable(c *records.Change, current records.Heads, lacks func(records.Writ
 	for w := range c.Writes() {
 		of := current.Of(w.Key)
 		switch {
-		case w.Key == codec.KeyImported || w.Key[0] == codec.TagTie || w.NamesChanges() || w.IsReserve():
+		case w.Key == codec.KeyImported || w.Key == codec.KeySight || w.Key == codec.KeyCrossed || w.Key[0] == codec.TagTie || w.NamesChanges() || w.IsReserve():
 		case len(of) == 0 || lacks(w) || w.Dead() && slices.ContainsFunc(of, lacks): // An old attachment must not pass for the current one.
 		case len(of) > 1:
 			groups = append(groups, []records.Write{w})

@@ -24,6 +24,7 @@ type casualty struct {
 	held []records.Write
 	// apart is the values that it had for another site.
 	apart records.Apart
+	sight records.Sight
 	// purger is nil if no purge explains it.
 	purger *format.DeviceID
 }
@@ -190,7 +191,7 @@ func (s *search) before(p *purging) (found []casualty) {
 			end := cmp.Or(last.Shown(r.ID()), r)
 			// No snapshot lets go of a record's creation, so without it more is missing, as after a final purge of the same record.
 			unsure := p.broken && (s.Partial || !end.Heads(nil).Has(codec.KeyCreated))
-			found = append(found, casualty{r, end, p.clock, unsure, p.list, held, wanted.Apart(r), &p.author})
+			found = append(found, casualty{r, end, p.clock, unsure, p.list, held, wanted.Apart(r), wanted.SightOf(r), &p.author})
 		}
 	}
 	return found

@@ -152,7 +152,7 @@ func (s *search) remains(group []*relic, missing selection, unsure bool) (found 
 	state := s.build(chosen)
 	for r := range state.AllShown() {
 		if slices.ContainsFunc(r.Heads(nil), s.lostValue) {
-			found = append(found, casualty{r, r, clock, unsure, nil, nil, state.Apart(r), nil})
+			found = append(found, casualty{r, r, clock, unsure, nil, nil, state.Apart(r), state.SightOf(r), nil})
 		}
 	}
 	return found
