@@ -105,7 +105,8 @@ type OwnServers struct {
 
 // SetOwnServers has all devices use the servers of a list file, up to four, beside the vault's list. They replace those that this device
 // offered before, and are used for as long as it is paired under its present keys. With no list it offers none. It works while locked.
-// A Renew of this same open Vault repeats the offer, so that the other devices keep those servers.
+// Renew, a Recover in this folder and a move to a new vault repeat the offer, if this device has since saved an edit or paired another.
+// A Renew of this same open Vault always does.
 func (v *Vault) SetOwnServers(list []byte) error { return v.driver.SetOwnServers(list) }
 
 // OwnServers returns what each paired device offers.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -152,6 +153,8 @@ func (w *world) renewBeside(offeredHere bool) bool {
 	nas, laptop, phone, own := w.household()
 	if offeredHere {
 		w.ok(nas.SetOwnServers(own.Marshal()))
+	} else {
+		w.offerAsAThiefCould(nas, own)
 	}
 	for _, d := range []*device{nas, laptop, phone} {
 		d.Connect()
@@ -183,6 +186,49 @@ func TestAnOfferMadeByHandOutlastsARenewal(t *testing.T) {
 	})
 }
 
+// offerAsAThiefCould makes an offer again, which nothing that needs the passphrase then follows. So it lapses with the keys.
+func (w *world) offerAsAThiefCould(d *device, own *serverlist.List) {
+	w.ok(d.SetOwnServers(nil))
+	w.ok(d.SetOwnServers(own.Marshal()))
+	w.reopen(d)
+}
+
+func TestNewKeysRepeatTheOwnersOffer(t *testing.T) {
+	for name, newKeys := range map[string]func(*world, *device){
+		"a renewal":  func(w *world, d *device) { w.ok(d.RenewAnyway("nas2", passphrase)) },
+		"a recovery": func(w *world, d *device) { w.ok(d.Close()); w.recoverBesideOthers(d) },
+	} {
+		subtest(t, name, func(t *testing.T) {
+			w := newWorld(t, 0, 0)
+			nas, laptop, phone, _ := w.household()
+			newKeys(w, nas)
+			for _, d := range []*device{nas, laptop, phone, nas, laptop} {
+				_ = d.Sync(w.context(d))
+			}
+			if err := phone.Sync(w.context(phone)); err != nil || len(w.offering(phone)) != 1 {
+				t.Errorf("the offers are of %q, and a sync gives %v", w.offering(phone), err)
+			}
+		})
+	}
+}
+
+func TestAnOfferFollowsToANewVault(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		w := newWorld(t, 0, 0)
+		nas, laptop, _, _ := w.household()
+		plan, err := laptop.PlanMove()
+		if w.ok(err); !strings.Contains(strings.Join(plan.Warnings, "; "), `the servers that "nas" offers`) {
+			t.Errorf("another device is told %q", plan.Warnings)
+		}
+		_ = nas.Sync(w.context(nas))
+		if w.replace(nas); !slices.Equal(w.offering(nas), []string{"nas"}) {
+			t.Fatalf("the offers are of %q", w.offering(nas))
+		}
+		nas.Connect()
+		w.ok(w.tryToFollow(nas, laptop, "laptop", true))
+	})
+}
+
 func TestALapsedOfferIsUsedOnlyUntilThereIsAnotherWord(t *testing.T) {
 	for name, end := range map[string]func(w *world, nas, laptop *device){
 		"other servers":       func(w *world, nas, _ *device) { w.offer(nas) },
@@ -197,6 +243,7 @@ func TestALapsedOfferIsUsedOnlyUntilThereIsAnotherWord(t *testing.T) {
 			virtual(t, func(t *testing.T) {
 				w := newWorld(t, 0, 0)
 				nas, laptop, phone, own := w.household()
+				w.offerAsAThiefCould(nas, own)
 				w.ok(nas.RenewAnyway("nas2", passphrase))
 				w.ok(nas.RenewAnyway("nas3", passphrase))
 				for _, d := range []*device{nas, laptop, phone} {
@@ -233,7 +280,8 @@ func TestALapsedOfferIsUsedOnlyUntilThereIsAnotherWord(t *testing.T) {
 func TestAnOfferOutlastsARecoveryInItsFolder(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		w := newWorld(t, 0, 0)
-		nas, laptop, phone, _ := w.household()
+		nas, laptop, phone, own := w.household()
+		w.offerAsAThiefCould(nas, own)
 		w.ok(nas.Close())
 		laptop.Connect()
 		phone.Connect()
@@ -251,6 +299,7 @@ func TestWhatOldKeysOfferAfterARenewalIsNoLastResort(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		w := newWorld(t, 0, 0)
 		nas, laptop, phone, own := w.household()
+		w.offerAsAThiefCould(nas, own)
 		w.ok(nas.Close())
 		thief := w.copyOf(map[string][]byte{"vault.db": w.fileOf(nas, "vault.db")})
 		w.reopen(nas)

@@ -8,6 +8,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/servers"
 	"keystead.example/keystead/internal/vault/trust"
@@ -87,6 +88,32 @@ func (r *Replica) SetOwnServers(data []byte) error {
 	}
 	_, err := r.write(r.asSelf(), format.Header{Kind: format.Serve, Op: new(format.Op)}, body)
 	return err
+}
+
+// OwnersOffer returns the servers that this device offers, if that is known to be the owner's wish, and otherwise nil. A thief can make
+// an offer with a copy of the keys, or on the device itself while it is locked. So it must have been written here, and been followed
+// here by an edit or a pairing.
+func (r *Replica) OwnersOffer() []byte {
+	offers := r.places.OwnServers()
+	i := slices.IndexFunc(offers, func(o servers.Own) bool { return o.Act.Author == r.local.ID })
+	if i < 0 || r.local.Backup {
+		return nil
+	}
+	offer := r.local.Graph.Get(offers[i].Act.Hash)
+	follows := func(n *history.Node) bool {
+		return n.Local && n.Pos > offer.Pos && (n.Kind == format.Edit || n.Kind == format.Admit)
+	}
+	if offer == nil || !offer.Local || !slices.ContainsFunc(r.local.Graph.Chain(r.local.ID), follows) {
+		return nil
+	}
+	return offers[i].Act.Raw.Body
+}
+
+// repeatOffer follows new keys, with the OwnersOffer of the old. The keys stand without it, as they must on a restored device.
+func (r *Replica) repeatOffer(offer []byte) {
+	if offer != nil {
+		_ = r.SetOwnServers(offer)
+	}
 }
 
 // Convict writes into the history that the vault leaves a mailbox, with the receipts that prove
