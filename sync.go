@@ -62,8 +62,8 @@ type Deposit struct {
 	WithoutAttachments bool `json:"without_attachments,omitempty"`
 	// OverQuota says that the edits, or their attachments, are too large for a mailbox. They pass as the devices sync in turn.
 	OverQuota bool `json:"over_quota,omitempty"`
-	// Stranded names the devices that were last on earlier servers, of which too few have the edits. If those are gone,
-	// such a device needs SetServers with the present list.
+	// Stranded names the devices that last knew of no mailbox, or only of earlier ones of which too few have the edits.
+	// Such a device may need SetServers with the present list.
 	Stranded []string `json:"stranded,omitempty"`
 }
 

@@ -121,7 +121,7 @@ func warnIfNotLeft(left *keystead.Deposit) {
 		next = "what they lack is too large for a mailbox, so sync there and here in turn, or while both are online"
 	}
 	if len(left.Stranded) > 0 {
-		next = "if the earlier servers are gone, run `keystead servers set` with the present list on " + describe.QuotedNames(left.Stranded)
+		next = "if " + describe.QuotedNames(left.Stranded) + " cannot reach this device, run `keystead servers set` there with the present list"
 	}
 	if left.Mailboxes < left.Needed {
 		console.Warn("this device's edits reached too few mailboxes (%d of the %d needed), so another device may sync without them; %s",

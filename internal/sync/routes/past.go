@@ -87,7 +87,7 @@ func (m *Map) Owed(inRound func(*servers.Abandoned, int, *tally.Mailbox)) (place
 	return places
 }
 
-// OwesTooMany reports whether some such sites are not on the map, since there are too many.
+// OwesTooMany reports whether some such sites are not on the map, since there are too many or they are unknown.
 func (m *Map) OwesTooMany() bool {
 	return slices.ContainsFunc(m.ongoing(), func(s search) bool { return !s.whole && s.of.IsOwed() })
 }

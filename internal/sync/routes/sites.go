@@ -61,6 +61,9 @@ func (m *Map) SitesOf(peer *replica.Peer) []Site {
 	return m.Sites(func(s Site) bool { return s.Joins(peer) })
 }
 
+// IsOutOfReach reports whether this device has mailboxes, and a peer has yet to hear of any.
+func (m *Map) IsOutOfReach(peer *replica.Peer) bool { return m.bare != nil && m.bare(peer) }
+
 // KeptUpBy returns the mailboxes of those sites in which the peer keeps its slot up to date. One in an outer mailbox
 // may be left from a visit of days ago, unless the peer's latest statement says that it has to go that far.
 func (m *Map) KeptUpBy(peer *replica.Peer) (routes []int) {

@@ -9,7 +9,7 @@ import (
 	"keystead.example/keystead/internal/sync/tally"
 )
 
-// Stranded reports whether so many of the vault's servers are failing that a later edition of its list may be the cure.
+// Stranded reports whether a later edition of the list may be the cure: many of the vault's servers are failing, or a lost device was on one.
 func (s *Scheduler) Stranded() bool {
 	if s.atlas == nil || !s.online {
 		return false
@@ -26,7 +26,7 @@ func (s *Scheduler) Stranded() bool {
 		enough := works(counted) >= max(tally.ToRead(len(counted)), tally.ToWrite(len(counted))) && works(site.Six()) >= tally.ToRead(len(site.Six()))
 		return !site.Ended && !site.Own && !enough
 	}
-	return s.dials.cutOff != 0 || len(s.atlas.Sites(short)) > 0
+	return s.dials.cutOff != 0 || s.replica.Places.AwaitsEdition() || len(s.atlas.Sites(short)) > 0
 }
 
 // InquiredAt returns when the latest inquiry began, or zero if none is under way.

@@ -22,6 +22,9 @@ func (r *Replica) takeLost(a *servers.Abandoned, writer format.DeviceID, all []*
 			r.places.KeepGrant(rev)
 			r.places.Charge(a, writer, servers.Share{Bytes: rev.Raw.Size(), Revisions: 1})
 		}
+		if (rev.Kind == format.Servers || rev.Kind == format.Serve) && r.gate.AuthenticWith(a.Heirs, rev) == nil {
+			r.places.FollowServers(a, rev)
+		}
 		if rev.Kind == format.Remove && r.trust.Get(rev.Hash) == nil && r.gate.AuthenticWith(a.Heirs, rev) == nil {
 			r.places.FollowRemoval(rev)
 			if rev.Author == a.Writer && r.trust.Roster().Get(a.Writer).Standing() == membership.Removed {

@@ -138,8 +138,21 @@ func (pl *Places) needsOwnServers(stated func(*peers.Peer) *format.Revision) fun
 	if list := pl.editions.Servers(); list == nil || len(list.Mailboxes) == 0 {
 		return func(*peers.Peer) bool { return true }
 	}
-	inForce, _ := pl.trust.PinnedLists(1)
-	bare := map[*format.Revision]bool{nil: true, inForce[0]: false}
+	return pl.statesNoList(stated)
+}
+
+// StatesNoMailbox returns a test of whether a peer's last statement shows that it knew of none. Nothing can be left for such a peer.
+func (pl *Places) StatesNoMailbox() func(*peers.Peer) bool {
+	noList, offers := pl.statesNoList(pl.statedLists()), pl.trust.Roster().Of(format.Serve)
+	return func(p *peers.Peer) bool { return p.Stated.Counter != 0 && noList(p) && !pl.confirmedAny(p, offers) }
+}
+
+// statesNoList returns a test of whether a peer's list, if it has one, lacks mailboxes.
+func (pl *Places) statesNoList(stated func(*peers.Peer) *format.Revision) func(*peers.Peer) bool {
+	bare := map[*format.Revision]bool{nil: true}
+	if acts, lists := pl.ServerLists(1); acts != nil {
+		bare[acts[0]] = len(lists[0].Mailboxes) == 0
+	}
 	return func(p *peers.Peer) bool {
 		act := stated(p)
 		if _, known := bare[act]; !known {

@@ -41,11 +41,12 @@ type past struct {
 	whole bool
 }
 
-// PastSites returns where some slots may be. whole is false if sites that count were left out, since there are too many.
+// PastSites returns where some slots may be. whole is false if sites that count were left out, since there are too many, or their edition has not come.
 func (pl *Places) PastSites(a *Abandoned) (sites []PastSite, whole bool) {
 	p := past{Places: pl, of: a, departed: pl.editions.departures(), weekBefore: a.At - wire.Retention.Milliseconds(), whole: true}
 	p.since = p.unaccountedSince()
 	p.addOffers(p.addLists())
+	p.addLeads()
 	return p.sites, p.whole
 }
 
