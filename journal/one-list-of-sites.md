@@ -18,6 +18,7 @@ Most of the answer was also guessed from the present peers, so it vanished with 
 | Which edition is a peer on, if this device never had the one that it states? | The last that both have had. That is one stored number for each peer |
 | Where were keys that are now out? | In the sites that joined them to this device when they went, which are noted then; in any that has ended since; and in all that are in force |
 | And if they were never this device's peer, or had long been silent, or this disk was put back? | In every site of the week before, too |
+| And if a backup is older than the vault's servers? | Where the slots on the old ones say that it went |
 | Which other sites are read? | Those that may have an edit that was never called left: own servers beside a list, the six beside anchors, a silent peer's old list. They fail no sync |
 | A mailbox that has lost data? | It does not count, unless every mailbox of the site has been read |
 | A `stale` peer? | It excuses only a site that the vault has left. Its edition is kept for as long as it states that |
@@ -44,4 +45,4 @@ A wrong guess: an offer that a peer may have skipped was first dropped as soon a
 ## Cost
 
 `TestCosts` passes with its limits unchanged. `sync` now fails where it had succeeded without an edit: while a peer knows only an ended offer that is out of reach, and after a removal while a site that counts is down.
-The stored state gains five optional keys, and no format on the wire changes.
+The stored state gains six optional keys, and no format on the wire changes.

@@ -15,6 +15,9 @@ State: fixed
 | Repeat the offer that the history has | A thief of the old keys may have made it, and renewing must shut him out |
 | Have the daemon offer again at once | It would still race with the news of the renewal |
 
-**What stays.** A `renew` while the daemon is stopped, a `recover`, or an offer that was made by hand in another process still ends the offer until it is made again. [A later fix](an-ended-offer-can-strand-a-device.md) keeps devices in touch meanwhile.
+**A further fix.** That left an offer that was made in another process to end at `renew` or `recover`, and a model tester found that `paper-key replace` dropped it too, with no word.
+All three now repeat it, if this folder wrote it and has since written an edit or an admission. A thief with a copy fails the first test, and one with the locked device the second. A move names the offers that it leaves behind.
 
-**Tests.** `TestARenewedServerStaysInUse` failed before.
+**What stays.** Any other offer still ends, as does one on a restored device, or one whose device is recovered from a backup. [Devices stay in touch](an-ended-offer-can-strand-a-device.md) meanwhile, except after the last. If the owner takes his locked device back from a thief and saves an edit before he renews it, the thief's offer is repeated.
+
+**Tests.** `TestARenewedServerStaysInUse`, `TestNewKeysRepeatTheOwnersOffer` and `TestAnOfferFollowsToANewVault` failed before.

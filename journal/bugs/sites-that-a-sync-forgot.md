@@ -11,6 +11,7 @@ State: fixed
 | By reading: a peer took an offer that was then replaced, and its edit there was missed | Only the offer that it had last stated was used | The latest three in between are sites too | `TestAnOfferCountsThatAPeerMayHaveTakenSinceItsLastWord` |
 | A device that had been off for 31 to 37 days exited 0 without a left edit | The author gave up that device's edition after 30 days, and its last slot there lived seven more | No time ends an edition that a peer states | `TestNoTimeEndsTheEditionThatAPeerIsOn` |
 | The simulator: with the mailboxes down, a third device's answer excused a `stale` author | Any answer excused a stale peer | The mailboxes in use must be read all the same | `TestAStalePeersMailboxesAreReadWhoeverAnswers` |
+| The simulator: an edit was called left for a peer that had never heard of any mailbox | The list in force joined every peer | It is not left, and that peer is named | the scenario `nothing-is-left-for-a-peer-with-no-servers` |
 | After a skipped edition, or on a newcomer, `sync` failed for long-retired mailboxes | An unknown edition counted as the oldest kept | It counts as the last that both have had | `TestASkippedEditionSendsNoSyncBackToRetiredMailboxes`, `TestANewcomerDoesNotNeedTheVaultsFirstEdition` |
 | After a server's token changed, `sync` failed on the mailbox that it had just read | The earlier list's entry kept the earlier token | It takes the later one | `TestANewTokenHoldsForAPeerOnTheEarlierList` |
 | With three of six mailboxes gone, no edition was asked for | Only a reader's number was compared | An author's is too, in each site in force | `TestTooFewMailboxesForAnAuthorAskForAnEdition` |

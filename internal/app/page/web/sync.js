@@ -33,7 +33,9 @@ export async function syncNow() {
     left &&
       left.mailboxes < left.needed &&
       `Too few of your servers have this device's edits, so another device may sync without them. ${
-        left.stranded?.length ? `If ${quoted(left.stranded)} cannot reach this device, choose the present list of servers there too.` : "Sync here again."
+        left.stranded?.length
+          ? `If ${quoted(left.stranded)} cannot reach this device, choose the present list of servers there too.`
+          : "Sync here again."
       }`,
   ].filter(Boolean);
   const node = failed
