@@ -1528,3 +1528,4 @@ These await a second reader.
 | `TestARestoredKeeperDoesNotOutrankAnEditionThatNoMemberShows`, which was expected to fail | `TestAnEditionThatForgetsThePastAnchorsHidesNoLeftEdit` replaces it | The keeper cannot tell, and still signs. [Devices no longer miss an edit](bugs/a-restored-keeper-signs-before-it-has-caught-up.md) for that |
 | `supplier-expires-for-a-drawer` | The supplier meets the saver just before it deposits. The old story is `supplier-has-not-heard-from-the-saver`, in which the saver uploads all | Nothing in the old story bounded the error of the supplier's clock |
 | `TestAConvictionOutlivesANewPaperKey` | It moves with `ReplacePaperKeyAnyway` | Its only mailbox cannot be read, so a plain move now refuses |
+| `recoverFromABackup` in `TestTheWebApp` | The call for a backup must outlast a reload, and goes at "I have the file" | It required [a download that may have been refused](bugs/refused-download-counts-as-a-backup.md) to count |

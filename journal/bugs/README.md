@@ -773,6 +773,13 @@ Each of these has the argument why no program could do better, a second reading 
 - [The extension offers a refused password after the right one was filled in](extension-offers-a-refused-password.md)
 - [An older offer undoes a change of password](extension-older-offer-undoes-a-change.md)
 - [A later tap replaces the password that was sent](extension-reads-a-tidied-form.md)
+- [The extension stops syncing, and says nothing](browser-stays-closed-after-a-full-disk.md)
+- [The page drops a generated password](editor-drops-a-generated-password.md)
+- [A frozen tab never lets the vault go](frozen-tab-keeps-the-vault.md)
+- [A browser that has lost its vault says "Welcome"](lost-store-is-greeted-with-welcome.md)
+- [Secrets stay in clear text while the page is hidden](page-shows-secrets-after-it-was-hidden.md)
+- [A download that the browser refused counts as a backup](refused-download-counts-as-a-backup.md)
+- [One stray answer from its address locks the web app out](stray-answer-locks-the-web-app-out.md)
 - [A later form replaces the login that waits to be saved](extension-drops-a-login-for-a-pin.md)
 - [The extension offers one account's new password only to another](extension-offers-the-wrong-account.md)
 - [The extension offers to save a site's scrambled copy of a password](extension-saves-a-scrambled-password.md)

@@ -38,6 +38,7 @@ type story struct {
 	options  keystead.Options
 	network  *network
 	site     atomic.Pointer[webapp.Site] // nil while the laptop does not serve it
+	stray    atomic.Int32                // above zero while something else answers there, and counts its answers for host.json
 	address  string
 	tab      string
 	paperKey string
@@ -48,8 +49,8 @@ func TestTheWebApp(t *testing.T) {
 	t.Parallel()
 	inEachEngine(t, func(s *story) {
 		for _, step := range []func(){
-			s.pair, s.editOffline, s.mergeAConflict, s.lockWhenHidden, s.unlockByFingerprint, s.fillTheQuota, s.openASecondTab, s.update, s.flagAFork,
-			s.loseTheStorage, s.recoverFromABackup,
+			s.pair, s.editOffline, s.mergeAConflict, s.lockWhenHidden, s.unlockByFingerprint, s.fillTheQuota, s.openASecondTab, s.update,
+			s.outlastAFullDisk, s.outlastAStrayAnswer, s.takeOverFromAFrozenTab, s.keepAGeneratedPassword, s.coverWhenHidden, s.flagAFork, s.loseTheStorage, s.recoverFromABackup,
 		} {
 			step()
 		}
@@ -141,7 +142,9 @@ func (s *story) begin(servers []byte) {
 
 	s.serve()
 	var handler http.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if site := s.site.Load(); site != nil {
+		if s.stray.Load() > 0 {
+			s.answerAstray(w, r)
+		} else if site := s.site.Load(); site != nil {
 			site.ServeHTTP(w, r)
 		} else {
 			panic(http.ErrAbortHandler)
@@ -347,7 +350,7 @@ func (s *story) appendToLoader(script string) {
 }
 
 func (s *story) update() {
-	s.appendToLoader("// another version")
+	s.appendToLoader(fillableDisk)
 	s.until(`document.dispatchEvent(new Event("visibilitychange"))`)
 	s.sees("A new version of Keystead is ready")
 	s.reads("Second", "Second") // It goes on until the owner says so.
@@ -391,6 +394,7 @@ func (s *story) loseTheStorage() {
 	}
 	s.sees("has cleared this site's data")
 	s.click("Open it")
+	s.sees("This browser has lost its vault")
 	s.join("phone again", s.showToTheCamera)
 	for _, path := range []string{"Mail", "Offline", "Second"} {
 		s.reads(path, path)
@@ -415,5 +419,9 @@ func (s *story) recoverFromABackup() {
 	s.reads("Offline", "Offline")
 	s.click("Tools", "Back up")
 	s.sees("is saving the backup")
+	s.reload() // The browser may have refused the download.
+	s.unlock()
+	s.sees("Only browsers hold this vault")
+	s.click("Tools", "Back up", "I have the file")
 	s.holds(`!document.body.innerText.includes("Only browsers hold this vault")`)
 }

@@ -134,7 +134,6 @@ func (s *surfer) changeAnotherAccount() {
 	s.acceptTheOffer()
 	s.waiting("gil:gil's")
 	s.is("!!"+element("button", "Update fay"), "true")
-	s.sees("this site has several")
 	s.press("Update fay")
 	s.sees("The login is saved")
 	s.leaveChooserBy("Close")

@@ -19,6 +19,7 @@ func TestTheWebAppRetires(t *testing.T) {
 		s.sees("has taken over")
 		s.reload()
 		s.sees("Recover from a backup")
+		s.sees("Welcome") // It has lost nothing.
 		for _, d := range must(s.laptop.Status()).Devices {
 			if !d.Self && d.Retirement != keystead.RetirementUnconfirmed {
 				s.Errorf("the laptop lists %+v", d)

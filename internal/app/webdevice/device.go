@@ -13,12 +13,15 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/app/page"
 	"keystead.example/keystead/internal/host/sleep"
+	"keystead.example/keystead/internal/host/storage"
+	"keystead.example/keystead/internal/host/webstore"
 )
 
 const (
@@ -26,6 +29,8 @@ const (
 	handOverWait = 3 * time.Second
 	// roundLimit bounds the sync that follows a wake.
 	roundLimit = 20 * time.Second
+	// reopenWait is the time between tries to open a vault whose storage has failed.
+	reopenWait = 5 * time.Second
 )
 
 var (
@@ -41,16 +46,24 @@ type Device struct {
 	news       page.News
 	persistent atomic.Bool
 	syncing    atomic.Bool
+	// noteVault is told that there is a vault, or that it has retired. So the page can tell a lost store from none.
+	noteVault func(has bool)
 
 	// holding is held while the vault is opened, closed or replaced.
 	holding sync.Mutex
 	current atomic.Pointer[held]
+	// reopening is the next try, if the storage has failed. It needs holding.
+	reopening *time.Timer
 }
 
 // New opens the vault in the background, if there is one, until ctx ends. The options must have a Browser.
 func New(ctx context.Context, o keystead.Options, persistent bool) *Device {
+	return newDevice(ctx, o, persistent, func(bool) {})
+}
+
+func newDevice(ctx context.Context, o keystead.Options, persistent bool, noteVault func(has bool)) *Device {
 	// A page may write to the clipboard only at a tap, so nothing can clear that later.
-	d := &Device{ctx: ctx, options: o, server: page.NewServer(func(string) time.Duration { return 0 })}
+	d := &Device{ctx: ctx, options: o, noteVault: noteVault, server: page.NewServer(func(string) time.Duration { return 0 })}
 	d.persistent.Store(persistent)
 	d.options.Browser = &keystead.Browser{Origin: o.Browser.Origin, Host: o.Browser.Host, Persistent: d.persistent.Load}
 	page.Offer(d.server, "wake", false, d.wake)
@@ -104,8 +117,23 @@ func (d *Device) open(ctx context.Context) error {
 		return nil
 	default:
 		d.news.Publish(page.Event{Phase: "stopped", Problem: err.Error()})
+		d.reopenAfter(err)
 	}
 	return err
+}
+
+// reopenAfter has the vault opened again if its failure can pass, since the extension may have no page to ask for that. It needs holding.
+func (d *Device) reopenAfter(err error) {
+	if d.reopening != nil {
+		d.reopening.Stop()
+	}
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, storage.ErrMaybeSaved) || errors.Is(err, webstore.ErrDisconnected) {
+		d.reopening = time.AfterFunc(reopenWait, func() {
+			if d.ctx.Err() == nil {
+				_ = d.Start(d.ctx) // The news says why it failed.
+			}
+		})
+	}
 }
 
 // whenFree tries again for a moment while another tab has the vault.
@@ -123,6 +151,7 @@ func whenFree(ctx context.Context, try func() (*keystead.Vault, error)) (*keyste
 func (d *Device) hold(vault *keystead.Vault, unlocked bool) {
 	h, events := newHeld(vault, &d.news, unlocked), vault.Events(d.ctx)
 	d.current.Store(h)
+	d.noteVault(true)
 	vault.Connect()
 	go func() {
 		for range events {
@@ -133,10 +162,12 @@ func (d *Device) hold(vault *keystead.Vault, unlocked bool) {
 		if d.current.Load() == h { // It has closed by itself, as when the browser has cleared the site.
 			_, err := vault.Status()
 			if errors.Is(err, keystead.ErrNoVault) { // It has retired.
+				d.noteVault(false)
 				d.release(page.Event{Phase: "new"})
 				return
 			}
 			d.release(page.Event{Phase: "stopped", Problem: cmp.Or(err, keystead.ErrClosed).Error()})
+			d.reopenAfter(err)
 		}
 	}()
 }
@@ -155,6 +186,7 @@ func (d *Device) yield(none ops.None, _ io.Reader) (ops.None, error) {
 	if d.holding.TryLock() { // A pairing keeps it.
 		defer d.holding.Unlock()
 		d.release(page.Event{Phase: "stopped", Problem: errYielded.Error()})
+		d.reopenAfter(errYielded)
 	}
 	return none, nil
 }

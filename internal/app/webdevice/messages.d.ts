@@ -8,7 +8,8 @@ type ToWorker =
   | { id: number; action: string; line: string; file: Uint8Array<ArrayBuffer> | undefined }
   | { id: number; abort: true };
 
-type FromWorker = { id: number; part: Uint8Array<ArrayBuffer>; isFile: boolean } | { id: number; whole: boolean } | { ended: string };
+type FromWorker =
+  { id: number; part: Uint8Array<ArrayBuffer>; isFile: boolean } | { id: number; whole: boolean } | { ended: string } | { hasVault: boolean };
 
 interface Actions {
   wake: [{ persistent: boolean }, Record<string, never>];

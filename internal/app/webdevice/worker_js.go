@@ -16,10 +16,10 @@ var uint8Array = js.Global().Get("Uint8Array")
 func Main() {
 	script := js.Global().Get("keystead")
 	settings := script.Get("settings")
-	d := New(context.Background(), keystead.Options{
+	d := newDevice(context.Background(), keystead.Options{
 		Dir: "vault", Version: "keystead " + release.Build(),
 		Browser: &keystead.Browser{Origin: settings.Get("origin").String(), Host: settings.Get("host").String()},
-	}, settings.Get("persistent").Bool())
+	}, settings.Get("persistent").Bool(), func(has bool) { script.Call("noteVault", has) })
 
 	// A browser runs one callback at a time, and none of them may wait.
 	var running sync.Map

@@ -7,6 +7,7 @@ import { button, coalesced, explain, toasts } from "./controls.js";
 import { badge, fill, h, keep, note, p, row } from "./dom.js";
 import { findFrames } from "./frames.js";
 import { api } from "./platform.js";
+import { hadVault } from "./port.js";
 import { brand, endedScreen, lockedScreen, panel, startingScreen, stoppedScreen } from "./screens.js";
 import { openSession } from "./session.js";
 import { settle } from "./settle.js";
@@ -83,7 +84,9 @@ function openScreen() {
   return { node: h("main", "panel", h("div", "spread", brand(), standing), told, fills, saves, alarms, actions), refresh };
 }
 
-const newScreen = () => ({ node: panel("No vault yet", row(button("Set up Keystead", openVault, "primary"))) });
+const newScreen = () => ({
+  node: panel(hadVault() ? "This browser has lost its vault" : "No vault yet", row(button("Set up Keystead", openVault, "primary"))),
+});
 
 /** @param {string} name @param {() => import("./main.js").Screen} make */
 function show(name, make) {

@@ -17,6 +17,13 @@ function start() {
 
 let device = start();
 
+function restartIfEnded() {
+  if (device.whyEnded()) device = start();
+}
+
+// It must go on syncing although no page is opened.
+setInterval(restartIfEnded, 15_000);
+
 /** @param {string} action @param {unknown} input */
 async function ask(action, input) {
   const answer = await device.carry(action, `${JSON.stringify({ input })}\n`, undefined, new AbortController().signal);
@@ -61,7 +68,7 @@ function noteSight(page, shown) {
 
 /** @param {Page} page */
 function serve(page) {
-  if (device.whyEnded()) device = start();
+  restartIfEnded();
   /** @type {Map<number, Uint8Array<ArrayBuffer>[]>} */
   const files = new Map();
   /** @type {Map<number, AbortController>} */

@@ -3,6 +3,7 @@
 import { forTerminal } from "./advice.js";
 import { button } from "./controls.js";
 import { h, note, row } from "./dom.js";
+import { needsBackup } from "./download.js";
 import { pairAgain } from "./membership.js";
 import { doubts } from "./standing.js";
 import { syncNow } from "./sync.js";
@@ -50,7 +51,7 @@ export function banners(o, inReview) {
     { tone: "alarm", text: o.alarms?.[0] && !inReview ? `Alarm: ${o.alarms[0].what}` : "", steps: ["review"] },
     { tone: "alarm", text: o.fault && `This device cannot save: ${o.fault}` },
     ofDoubts(doubts(o)),
-    { tone: "warning", text: o.needs_backup ? "Only browsers hold this vault, and they can clear it. Back up under Tools, or pair a computer." : "" },
+    { tone: "warning", text: needsBackup(o) ? "Only browsers hold this vault, and they can clear it. Back up under Tools, or pair a computer." : "" },
     { tone: "warning", text: o.backup_trouble ? `Backups are failing: ${o.backup_trouble}` : "" },
     { tone: "warning", text: o.no_room ? "Attachments wait until there is more room on the disk. Passwords go on syncing." : "" },
     {

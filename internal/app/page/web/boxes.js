@@ -1,7 +1,8 @@
 // The editor's box for one field.
 
 import { call } from "./api.js";
-import { asTyped, button, face, field, harmless, report, tool } from "./controls.js";
+import { whenHidden } from "./concealing.js";
+import { asTyped, button, coalesced, face, field, harmless, tool } from "./controls.js";
 import { fill, h, hint, note, row } from "./dom.js";
 import { lineEndsOf } from "./lineends.js";
 import { ruleEditor, ruleExample } from "./rules.js";
@@ -37,12 +38,14 @@ const recipes = [
  * @property {() => void} [uncover]
  */
 
-/** @param {VaultRecord | null} record @param {Place} place @returns {Box} */
-export function fieldEditor(record, place) {
+/** @typedef {(password: string) => Promise<void>} Keep saves a password that has been generated */
+
+/** @param {VaultRecord | null} record @param {Place} place @param {Keep} keep @returns {Box} */
+export function fieldEditor(record, place, keep) {
   const { name } = place;
   const stored = record && Object.hasOwn(record.fields, name) ? record.fields[name] : undefined;
   const warning = record?.conflicts?.includes(name) && note("warning", settles);
-  return { label: place.label ?? label(name), ...(ruleEditor(name, stored, warning) ?? textEditor(record, place, stored, warning)) };
+  return { label: place.label ?? label(name), ...(ruleEditor(name, stored, warning) ?? textEditor(record, place, stored, warning, keep)) };
 }
 
 /** The keyboard that a phone brings up for a box. @param {Place} place */
@@ -52,9 +55,9 @@ function keyboardFor({ name, keyboard = /^(url|never fill on)\d*$/.test(name) ? 
 
 /**
  * It is a text area, since an input would drop a key's line ends, and browsers offer to save a password input.
- * @param {VaultRecord | null} record @param {Place} place @param {Shown | undefined} stored @param {Child} warning
+ * @param {VaultRecord | null} record @param {Place} place @param {Shown | undefined} stored @param {Child} warning @param {Keep} keep
  */
-function textEditor(record, place, stored, warning) {
+function textEditor(record, place, stored, warning, keep) {
   const { name, label: title = label(name) } = place;
   const oneLine = (usualFields.includes(name) && name !== "notes") || !!place.label || ruleExample(name) !== "";
   const area = h("textarea", { rows: name === "notes" ? 3 : 1, enterKeyHint: oneLine ? "done" : "enter", ...asTyped, ...keyboardFor(place) });
@@ -107,6 +110,7 @@ function textEditor(record, place, stored, warning) {
   }
   const secret = unread || name === "password" || name === "totp" || (!!place.label && !place.open && !place.main && name !== "email");
   cover(secret);
+  whenHidden(area, () => cover(secret));
 
   /** Chromium would hand over the dots that it draws. @param {DataTransfer | null} to */
   function giveSelection(to) {
@@ -138,13 +142,15 @@ function textEditor(record, place, stored, warning) {
   }
 
   const recipe = h("select", { hidden: true, ariaLabel: "Kind of password" }, [recipes.map(([text]) => h("option", {}, text))]);
-  recipe.onchange = () => generate().catch(report);
-  async function generate() {
-    area.value = await call("generate", recipes[recipe.selectedIndex]?.[1] ?? {});
+  const generate = coalesced(async () => {
+    const password = await call("generate", recipes[recipe.selectedIndex]?.[1] ?? {});
+    await keep(password);
+    area.value = password;
     recipe.hidden = false;
     update();
     cover(false);
-  }
+  });
+  recipe.onchange = generate;
   function remove() {
     [area.value, removed] = ["", true];
     update();

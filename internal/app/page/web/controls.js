@@ -3,6 +3,7 @@
 import { withoutCommands } from "./advice.js";
 import { isGivenUp, Unsure } from "./api.js";
 import { stepIn, stepOut } from "./back.js";
+import { whenHidden } from "./concealing.js";
 import { fill, h, hint, note, row, unseen } from "./dom.js";
 import { icon } from "./icons.js";
 import { sentence } from "./words.js";
@@ -126,6 +127,7 @@ function peek(control) {
   }
   const eye = Object.assign(harmless(tool("show", "Reveal", " what is typed", toggle)), { ariaPressed: "false" });
   eye.onpointerdown = (event) => event.preventDefault(); // or the keyboard would go
+  whenHidden(eye, () => control.type === "text" && toggle());
   return eye;
 }
 
@@ -154,7 +156,7 @@ export function form({ body, submit, danger, run, others }) {
 /** @typedef {string} Stake what the owner must be told if a dialog is closed for him, or "" if that costs nothing */
 
 export const stakes = {
-  typed: "What you had typed in the editor was not saved. If you have given a site a new password, change it there again.",
+  typed: "What you had typed in the editor was not saved. A password that you generated there is in the folder “generated”.",
   running: "What you had last asked for may or may not have been done. Check it.",
 };
 
@@ -234,6 +236,7 @@ export const askPassphrase = () => {
  * @property {boolean} [guarded]
  * @property {boolean} [onlyLooks]
  * @property {() => boolean} [typed] whether it holds something that only Cancel may drop
+ * @property {() => unknown} [cancelled] follows Cancel, and no other way of closing it
  */
 
 /**
@@ -245,7 +248,10 @@ export const askPassphrase = () => {
 export function ask(title, options) {
   const box = dialog(title);
   const passphrase = askPassphrase();
-  const cancel = button("Cancel", box.close);
+  const cancel = button("Cancel", () => {
+    box.close();
+    return options.cancelled?.();
+  });
   let unsure = ""; // A later try that is refused does not settle what an unanswered one did.
   box.stake = () => unsure || (cancel.disabled ? stakes.running : options.typed?.() ? stakes.typed : "");
   async function run() {

@@ -5,6 +5,7 @@ import { call } from "./api.js";
 import { fieldEditor, reread } from "./boxes.js";
 import { ask, button, field, harmless, input, isTouched, toast } from "./controls.js";
 import { fill, h, note } from "./dom.js";
+import { draft } from "./draft.js";
 import { icon } from "./icons.js";
 import { rulesToAdd } from "./rules.js";
 import { knownFolders } from "./shelves.js";
@@ -38,8 +39,9 @@ export function folderInput(folder) {
   return { control, node: [field("Folder", control), h("datalist", { id: "folders" }, options)] };
 }
 
-/** The boxes of a record's fields, and the means to add more. @param {VaultRecord | null} record */
-function fieldEditors(record) {
+/** The boxes of a record's fields, and the means to add more. @param {VaultRecord | null} record @param {() => string} title */
+function fieldEditors(record, title) {
+  const generated = draft(title);
   /** @type {ReturnType<typeof fieldEditor>[]} */
   let editors = [];
   const fields = h("div", "fields");
@@ -62,7 +64,7 @@ function fieldEditors(record) {
   };
   /** @param {string} name */
   function append(name) {
-    const editor = fieldEditor(record, { name });
+    const editor = fieldEditor(record, { name }, generated.keep);
     editors.push(editor);
     fields.append(editor.node);
     editor.area.focus();
@@ -84,14 +86,16 @@ function fieldEditors(record) {
     /** A box that has been typed in stays, whatever the form. @param {Kind} kind @param {Place[]} form */
     layOut(kind, form) {
       const typed = editors.filter((e) => e.change() !== null);
-      const wanted = inOrder(form, record).map((place) => typed.find((e) => e.name === place.name) ?? fieldEditor(record, place));
+      const wanted = inOrder(form, record).map((place) => typed.find((e) => e.name === place.name) ?? fieldEditor(record, place, generated.keep));
       editors = [...new Set([...wanted, ...typed])];
       fill(fields, [editors.map((e) => e.node)]);
       fields.dataset.kind = kind;
       rules.hidden = kind !== "login";
       offerRules();
     },
-    typed: () => editors.some((e) => e.change() !== null),
+    typed: () => another.value !== "" || editors.some((e) => e.change() !== null),
+    dropDraft: generated.drop,
+    cancelled: async () => (await generated.drop()) && toast("The password that you generated is in the trash."),
     changes() {
       if (another.value.trim()) throw new Error("a field has been named and not added. Press Add field, or empty that box");
       const changes = editors.map((e) => ({ name: e.name, value: e.change() }));
@@ -106,16 +110,23 @@ function fieldEditors(record) {
 
 /** @param {VaultRecord} record @param {Saved} saved */
 export async function edit(record, saved) {
-  const editors = fieldEditors(record);
+  const editors = fieldEditors(record, () => titleOf(record)[1]);
   editors.layOut(record.kind, record.form);
   async function run() {
     const changes = editors.changes();
     const made = await call("save", { path: record.path, id: record.id, base: record.version, ...changes });
+    await editors.dropDraft();
     if (made) await tellOfChange(record, [...Object.keys(changes.set), ...changes.unset]);
     else toast("Nothing changed.");
     await saved(record.path);
   }
-  const box = ask(["Edit ", h("bdi", {}, titleOf(record)[1])], { body: [editors.fields, editors.more], submit: "Save", typed: editors.typed, run });
+  const box = ask(["Edit ", h("bdi", {}, titleOf(record)[1])], {
+    body: [editors.fields, editors.more],
+    submit: "Save",
+    typed: editors.typed,
+    cancelled: editors.cancelled,
+    run,
+  });
   box.node.classList.add("editor");
   if (!isTouched()) editors.first()?.area.focus();
   if (record.kind === "note") editors.first()?.uncover?.(); // Nobody edits a note unseen.
@@ -133,7 +144,7 @@ export async function create({ shelf, folder }, saved) {
   if (!forms.login) await fetchForms();
   const name = input({ required: true, autocapitalize: "sentences" });
   const into = folderInput(folder);
-  const editors = fieldEditors(null);
+  const editors = fieldEditors(null, () => name.value);
   /** @type {Kind} */
   let kind = "login";
   const switches = kinds.map(([value, text]) => Object.assign(harmless(button([icon(value), text], () => choose(value))), { value }));
@@ -151,6 +162,7 @@ export async function create({ shelf, folder }, saved) {
     if (shelf === "favorites") changes.set.favorite ??= "true";
     const path = inFolder(into.control.value, pathFor(name.value));
     await call("save", { path, id: "", base: "", ...changes });
+    await editors.dropDraft();
     toast("Created.");
     await saved(path);
   }
@@ -161,5 +173,6 @@ export async function create({ shelf, folder }, saved) {
     into.node,
     editors.more,
   ];
-  ask("New record", { body, submit: "Save", typed: editors.typed, run }).node.classList.add("editor");
+  const typed = () => name.value !== "" || into.control.value !== folder.slice(0, -1) || editors.typed();
+  ask("New record", { body, submit: "Save", typed, cancelled: editors.cancelled, run }).node.classList.add("editor");
 }

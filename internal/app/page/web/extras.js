@@ -6,6 +6,9 @@ export const otherUnlocking = () => null;
 /** Other ways to get an invitation's code into its box. @param {HTMLInputElement} _box @returns {Child} */
 export const otherCodeEntry = (_box) => null;
 
+/** Whether a device with no vault had one, and has not retired. */
+export const hasLostVault = () => false;
+
 /** Advice for one who has yet to set the device up. @returns {Child} */
 export const beforeSetup = () => null;
 

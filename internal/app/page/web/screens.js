@@ -1,6 +1,7 @@
 // The screens that show no record.
 
 import { call } from "./api.js";
+import { whenHidden } from "./concealing.js";
 import { button, coalesced, field, form, passwordInput } from "./controls.js";
 import { h, hint, keep, note, p, row } from "./dom.js";
 import { otherUnlocking } from "./extras.js";
@@ -47,6 +48,7 @@ export const stoppedScreen = (problem) => ({
 
 export function lockedScreen() {
   const passphrase = passwordInput();
+  whenHidden(passphrase, () => (passphrase.value = ""));
   const news = h("div", "stack");
   const run = () => call("unlock", passphrase.value).finally(() => passphrase.select());
   const node = panel(

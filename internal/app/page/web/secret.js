@@ -1,6 +1,7 @@
 // Values. The page has a secret only while it shows or copies that.
 
 import { call, download } from "./api.js";
+import { whenHidden } from "./concealing.js";
 import { face, harmless, toast, tool } from "./controls.js";
 import { badge, fill, h, named } from "./dom.js";
 import { attachmentIn, size } from "./words.js";
@@ -88,6 +89,7 @@ export function valueBox(shown, secret, { key = "", of = "" } = {}) {
     timer = setTimeout(hide, revealedMs);
   }
   const toggle = harmless(tool("show", "Show", object, () => (text.matches(".revealed") ? hide() : reveal())));
+  whenHidden(text, hide);
   return h("div", "value", h("div", "told", text, unseen), shown.hidden && toggle, harmless(tool("copy", "Copy", object, () => copy(secret), key)));
 }
 

@@ -1,9 +1,10 @@
 // Making a vault, joining one, or taking one back.
 
 import { call, cancelCalls, hasCode } from "./api.js";
+import { whenHidden } from "./concealing.js";
 import { button, choice, field, form, input, paperKeyInput, passwordInput, toast } from "./controls.js";
 import { fill, h, hint, note, p, row } from "./dom.js";
-import { beforeSetup, otherCodeEntry } from "./extras.js";
+import { beforeSetup, hasLostVault, otherCodeEntry } from "./extras.js";
 import { readChosen, readServerList } from "./files.js";
 import { recoveryQuestion } from "./recovery.js";
 import { panel } from "./screens.js";
@@ -12,6 +13,10 @@ import { hasCommand } from "./where.js";
 import { count, nameTaken } from "./words.js";
 
 /** @typedef {(screen: HTMLElement) => void} Go */
+
+const afterALoss =
+  "There was a vault here, and the browser has cleared its storage or found it damaged. Edits that had not left this device are lost. " +
+  "Remove this device on another, and join again. If it was the only one, recover from a backup.";
 
 /** @param {"new" | "rejoin" | "follow" | "recover"} why @param {() => void} done */
 export function setupScreen(why, done) {
@@ -25,8 +30,8 @@ export function setupScreen(why, done) {
   const option = (title, text, screen) => button([h("strong", {}, title), hint(text)], () => go(screen(go, done, () => go(welcome))), "option");
   /** @type {HTMLElement} */
   const welcome = panel(
-    "Welcome",
-    p("Keystead keeps your passwords the same on all your devices. No server can read or change them."),
+    hasLostVault() ? "This browser has lost its vault" : "Welcome",
+    hasLostVault() ? note("alarm", afterALoss) : p("Keystead keeps your passwords the same on all your devices. No server can read or change them."),
     option("Make a new vault", "This is my first device.", createScreen),
     option("Join my vault", "Another of my devices has it already.", joinScreen),
     option("Recover from a backup", "I have the file and my paper key.", recoverScreen),
@@ -88,14 +93,20 @@ function createScreen(go, done, back) {
 
 /** @param {Go} go @param {string[]} words @param {() => Promise<unknown>} written */
 function showPaperKey(go, words, written) {
+  const list = h("ol", "paper-key");
+  const again = row(button("Show the words", () => showWords(true)));
+  /** @param {boolean} shown */
+  function showWords(shown) {
+    fill(list, shown && words.map((word) => h("li", {}, word)));
+    again.hidden = shown;
+  }
+  showWords(true);
+  whenHidden(list, () => showWords(false));
   const key = panel(
     "Write down your paper key",
     p("These words take your vault back if a passphrase is forgotten or a device is stolen. They are shown only now."),
-    h(
-      "ol",
-      "paper-key",
-      words.map((word) => h("li", {}, word)),
-    ),
+    list,
+    again,
     note("warning", "Whoever has them can take over the vault. Keep them on paper, away from your devices."),
     row(
       button("I have written them down", () => go(check), "primary"),

@@ -3,7 +3,8 @@
 import { withoutCommands } from "./advice.js";
 import { call, download, hasCode } from "./api.js";
 import { ask, button, field, input, passwordInput, tell } from "./controls.js";
-import { bullets, fill, h, named, note, p } from "./dom.js";
+import { bullets, fill, h, named, note, p, row } from "./dom.js";
+import { confirmBackup, doubtBackup } from "./download.js";
 import { otherTools } from "./extras.js";
 import { readChosen, sameBytes } from "./files.js";
 import { changeServers } from "./servers.js";
@@ -118,12 +119,20 @@ async function backup(saved) {
   const o = await call("overview", {});
   const began = new Date().toISOString();
   const name = `keystead-${began.slice(0, 10)}.backup`;
+  const isDoubted = doubtBackup(o);
   await download(name, "backup", began);
   saved();
   const id = o.devices.find((d) => d.self)?.id.slice(0, 24);
   const lacks = await call("backup-lacks", began);
+  function confirm() {
+    confirmBackup();
+    fill(question, p("The backup counts."));
+    saved();
+  }
+  const question = h("div", "stack", p("Look for ", h("code", {}, name), " among your downloads."), row(button("I have the file", confirm)));
   tell(
     "Your browser is saving the backup",
+    isDoubted && !lacks && question,
     lacks && note("warning", `${sentence(lacks)} Keep your last one, sync, and back up again.`),
     // Until a new pairing is complete, the folder's earlier keys sign.
     !o.joining && [

@@ -1,6 +1,7 @@
 // Takes the page's calls to the device in this tab's worker.
 
 import { connect } from "./port.js";
+import { takeOver } from "./tabs.js";
 
 // The content policy lets only this make the address of a script.
 const scripts = window.trustedTypes?.createPolicy("keystead", { createScriptURL: (name) => name });
@@ -34,5 +35,6 @@ export const actions = new EventTarget();
 /** @type {NonNullable<typeof device>["carry"]} */
 export async function carry(action, line, file, signal) {
   actions.dispatchEvent(new Event(action));
+  if (device && action === "start") await takeOver();
   return device?.carry(action, line, file, signal);
 }

@@ -3,6 +3,7 @@
 import { call } from "./api.js";
 import { actions, device, isPersistent, refusal } from "./carrier.js";
 import { toast } from "./controls.js";
+import { yieldBy } from "./tabs.js";
 import { workOffline } from "./updates.js";
 
 /** Long enough to paste a password into another app, and to come back to an edit. */
@@ -50,17 +51,10 @@ function lockWhenHidden() {
   look();
 }
 
-/** One tab has the vault at a time. The one in which the owner asks for it gets it. */
-function shareWithOtherTabs() {
-  const tabs = new BroadcastChannel("keystead");
-  tabs.onmessage = () => call("yield", {}, lasting()).catch(() => {});
-  actions.addEventListener("start", () => tabs.postMessage("yield"));
-}
-
 export async function openSession() {
   if (refusal) return alarm(refusal);
   lockWhenHidden();
-  shareWithOtherTabs();
+  yieldBy(() => call("yield", {}, lasting()).catch(() => {}));
   document.addEventListener("visibilitychange", () => document.hidden || wake());
   addEventListener("online", wake);
   navigator.connection?.addEventListener("change", wake);

@@ -5,9 +5,18 @@
 const worker = /** @type {ServiceWorkerGlobalScope} */ (/** @type {unknown} */ (self));
 const cacheName = `keystead ${version}`;
 
+/** It has no listed hash, and a parked name or a maintenance page answers every address. */
+async function keepHost() {
+  const answer = await fetch("host.json", { cache: "no-cache" });
+  const { host } = await answer.clone().json();
+  if (!answer.ok || typeof host !== "string" || !/^([\da-f]{32})?$/.test(host)) throw new Error("that is not Keystead's host.json");
+  await (await caches.open(cacheName)).put("host.json", answer);
+}
+
 async function keepAll() {
   const pinned = Object.entries(files).map(([name, integrity]) => new Request(name, { integrity, cache: "no-cache" }));
-  await (await caches.open(cacheName)).addAll([...pinned, new Request("host.json", { cache: "no-cache" })]);
+  await (await caches.open(cacheName)).addAll(pinned);
+  await keepHost();
 }
 
 async function dropOthers() {
@@ -17,8 +26,7 @@ async function dropOthers() {
 /** @param {FetchEvent} event */
 async function answer(event) {
   // Which device is the host may change with no new version. The next start gets that.
-  const renew = async () => (await caches.open(cacheName)).add(new Request("host.json", { cache: "no-cache" }));
-  if (event.request.url.endsWith("/host.json")) event.waitUntil(renew().catch(() => {}));
+  if (event.request.url.endsWith("/host.json")) event.waitUntil(keepHost().catch(() => {}));
   const name = event.request.mode === "navigate" ? "./" : event.request.url;
   return (await caches.match(name, { cacheName, ignoreVary: true })) ?? fetch(event.request);
 }

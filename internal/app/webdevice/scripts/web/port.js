@@ -1,5 +1,16 @@
 // Calls a device in a worker, and gives its answers the shape that they have over HTTP.
 
+/** Whether the device has had a vault since it last retired. A browser that drops a damaged or evicted database keeps this storage. */
+export const hadVault = () => !!localStorage.getItem("had a vault");
+
+/** @param {boolean} has */
+function noteVault(has) {
+  try {
+    if (has) localStorage.setItem("had a vault", "yes");
+    else localStorage.removeItem("had a vault");
+  } catch {} // The disk is full. The next start notes it.
+}
+
 /** @param {Worker} worker which runs worker.js */
 export function connect(worker) {
   /** @type {Map<number, (message: FromWorker) => void>} */
@@ -18,7 +29,11 @@ export function connect(worker) {
   }
 
   worker.onerror = (event) => end(event.message || "the device's script could not be loaded");
-  worker.onmessage = (/** @type {MessageEvent<FromWorker>} */ { data }) => ("ended" in data ? end(data.ended) : calls.get(data.id)?.(data));
+  worker.onmessage = (/** @type {MessageEvent<FromWorker>} */ { data }) => {
+    if ("ended" in data) end(data.ended);
+    else if ("hasVault" in data) noteVault(data.hasVault);
+    else calls.get(data.id)?.(data);
+  };
 
   /**
    * Returns the answer, or nothing once the device has ended.

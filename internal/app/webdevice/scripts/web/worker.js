@@ -32,6 +32,8 @@ async function run(settings) {
     ready: (call, abort) => becomeReady({ call, abort }),
     /** @param {number} id @param {Uint8Array<ArrayBuffer>} part @param {boolean} isFile */
     send: (id, part, isFile) => post({ id, part, isFile }, [part.buffer]),
+    /** @param {boolean} hasVault */
+    noteVault: (hasVault) => post({ hasVault }),
     /** @param {number} id @param {boolean} whole */
     end: (id, whole) => post({ id, whole }),
   };
