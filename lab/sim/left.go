@@ -23,7 +23,7 @@ type ledger struct {
 	// leftAtEnd has only `kept` and `settle` look for the edits, which tells a lost edit from a late one.
 	leftAtEnd bool
 	moved     bool // some device has gone to a new vault
-	// deferred is the first failure about an edit that had been delivered. It waits for the script's end, so as to hide no other.
+	// deferred is the first failure that waits for the script's end.
 	deferred *env.Failure
 }
 
@@ -97,15 +97,40 @@ func (p *promise) wiped() (wiped []*server) {
 	return wiped
 }
 
-// breach fails a check. An edit that every peer had confirmed, and whose holders were then lost or put back, is a kind of its own.
+// The checks of left edits end in one of these if the failure is of a kind that docs/security.md gives as a limit.
+const (
+	// AfterDelivery is for an edit that every peer had confirmed, and whose holders were then lost or put back.
+	AfterDelivery = "-after-delivery"
+	// Unknowing is for a sync with no mailbox in reach, beside a copy of the author that cannot know that it is one.
+	Unknowing = "-unknowing"
+)
+
+// breach fails a check. A failure of those two kinds waits for the script's end, so that it hides no other.
 func (w *world) breach(p *promise, check, what string) {
 	detail := fmt.Sprintf("%s %s=%.20s of %s, which was called left", what, p.Path, p.Value, w.model.Label(p.Revision))
-	if !p.confirmed {
+	switch {
+	case p.confirmed:
+		check, p.until = check+AfterDelivery, 0
+	case check == "left-missed" && w.isBeyondKnowing(p):
+		check += Unknowing
+	default:
 		env.Fail(check, "%s", detail)
 	}
-	if p.until = 0; w.deferred == nil {
-		w.deferred = &env.Failure{Check: check + "-after-delivery", Detail: detail}
+	if w.deferred == nil {
+		w.deferred = &env.Failure{Check: check, Detail: detail}
 	}
+}
+
+// isBeyondKnowing reports whether an edit's mailboxes are all down, and its author runs on a whole disk from before the edit.
+func (w *world) isBeyondKnowing(p *promise) bool {
+	for s := range p.copies {
+		if !s.down {
+			return false
+		}
+	}
+	return slices.ContainsFunc(w.devices, func(d *device) bool {
+		return d.running() && d.ID == p.Revision.Author && !d.Disk.Holds.Has(p.Revision) && !d.raised(findings.Restored, "", true)
+	})
 }
 
 // isOut reports whether any device that still exists knows a device to be removed or suspended. Such a one is owed nothing.
