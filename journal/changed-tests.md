@@ -1529,3 +1529,14 @@ These await a second reader.
 | `supplier-expires-for-a-drawer` | The supplier meets the saver just before it deposits. The old story is `supplier-has-not-heard-from-the-saver`, in which the saver uploads all | Nothing in the old story bounded the error of the supplier's clock |
 | `TestAConvictionOutlivesANewPaperKey` | It moves with `ReplacePaperKeyAnyway` | Its only mailbox cannot be read, so a plain move now refuses |
 | `recoverFromABackup` in `TestTheWebApp` | The call for a backup must outlast a reload, and goes at "I have the file" | It required [a download that may have been refused](bugs/refused-download-counts-as-a-backup.md) to count |
+
+## The check of left edits
+
+These await a second reader.
+
+| Test | Change | Why |
+|---|---|---|
+| The simulator's check `authentic` | A restored or copied device may store a removed author's revision that its own keys had stored before | It comes from the device's own slot, under its own signature. `replay` and `late-edit` still judge whether it applies |
+| The check `false-alarm` | A forgotten removal is a cause also if its signer was recovered from a backup | The backup has forgotten it, as a restored disk has |
+| The command `save` | It replaces all values of the field that `open` showed, those in conflict too | The model knew only of the current one, and called the other lost |
+| `TestLeftEditsOutlastCalmEvents` | `TestNoLeftEditIsLostOrMissed` replaces it, with all events | It drew only events in which no disk is lost |

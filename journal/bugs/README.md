@@ -8,6 +8,7 @@ The letter gives the kind: **L** lost data or a false "synced", **S** security, 
 
 ## Open
 
+- [Left edits that the random check still sees lost or missed](left-edits-that-are-still-missed.md)
 - [Six faults that the manual had filed as limits](C3-faults-that-were-filed-as-limits.md)
 - [A vault of several times the quota takes as many turns to erase](H10-a-vault-of-many-quotas-takes-many-turns.md)
 - [On very slow paths, agreement is sometimes late](H5-late-on-slow-paths.md)

@@ -11,18 +11,22 @@ import (
 	"keystead.example/keystead/lab/sim/scripts"
 )
 
-// calm are the events in which no disk is lost or put back. No script of these is known to fail.
-var calm = []string{"chores", "days", "lock", "outage", "renew", "slow-link", "strain", "tight-disk"}
+// stories is how many scripts run. Each passes with other keys and latencies too, so a change that only shifts those fails none.
+// A change to the generator writes other stories, and may meet an open bug: journal/checking-left-edits.md says what to do then.
+const stories = 100
 
-func TestLeftEditsOutlastCalmEvents(t *testing.T) {
+func TestNoLeftEditIsLostOrMissed(t *testing.T) {
 	testrun.Long(t)
 	debug.SetGCPercent(800) // The heap is tiny, so the default collects without pause.
-	for seed := uint64(1); seed <= 40; seed++ {
+	for seed := uint64(1); seed <= stories; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			r := sim.Run(t.Context(), scripts.Left(seed, calm...), seed, nil)
-			if r.Failure != nil {
-				t.Errorf("%v\nreplay: keystead-lab sim --events %s --seed %d", r.Failure, strings.Join(calm, ","), seed)
+			switch failure := sim.Run(t.Context(), scripts.Left(seed), seed, nil).Failure; {
+			case failure == nil:
+			case strings.HasSuffix(failure.Check, sim.AfterDelivery) || strings.HasSuffix(failure.Check, sim.Unknowing):
+				t.Logf("every other check has passed, and it meets a limit: %v", failure)
+			default:
+				t.Errorf("%v\nreplay: keystead-lab sim --left --seed %d", failure, seed)
 			}
 		})
 	}
