@@ -264,11 +264,18 @@ func (v *Vault) Accept(ids ...string) (Edit, error) {
 }
 
 // Discard drops the held values with these IDs (or unique prefixes). If nothing else is left of a record, it may wait like Purge.
+// Once the last held value of a removed device is gone so, no device holds what that one leaves in mailboxes later.
 func (v *Vault) Discard(ids ...string) (Edit, error) {
-	return v.draft(func(s *records.State, now int64) (records.Draft, error) {
+	var writers []format.DeviceID
+	saved, err := v.draft(func(s *records.State, now int64) (records.Draft, error) {
 		v.driver.Replica().Inform(s)
+		writers = v.driver.Replica().HeldWriters()
 		return edit.Discard(s, now, rand.Reader, ids...)
 	})
+	if err != nil {
+		return saved, err
+	}
+	return saved, errs.Public(v.driver.Do(func(c *core.Core) error { return c.Replica.Spurn(writers) }))
 }
 
 // Undo reverts edits (or unique prefixes) at once. It leaves alone what has been saved or chosen
