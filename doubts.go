@@ -168,8 +168,7 @@ func ofEveryRecord(c *core.Core) []status.Lack {
 // leftBehind says what a device that leaves its vault knows of there, and cannot take along. It needs the lock.
 func leftBehind(c *core.Core) []string {
 	return doubtsOf(c, slices.DeleteFunc(status.OfBackup(c.Lacks()), func(l status.Lack) bool {
-		// Leaving is what ends the first two. A move has a guard of its own for mailboxes that can still be read.
-		return l.Reason == status.Moved || l.Reason == status.Unpaired || l.Reason == status.Unswept && !l.Final
+		return l.Reason == status.Moved || l.Reason == status.Unpaired // Leaving is what ends those.
 	})).warnings()
 }
 

@@ -5,7 +5,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/carried"
 	"keystead.example/keystead/internal/vault/servers"
 )
 
@@ -55,9 +55,8 @@ func (r *Replica) openSealed(paper *crypt.Device) {
 			continue
 		}
 		// The owner has asked for whatever is there, and it is only held. So a writer that nothing admits is read too.
-		if m.Sender = r.WriterOf(a, m.Claimed()); m.Sender == nil {
-			m.Sender = &membership.Member{ID: m.Claimed(), Identity: &format.Identity{LinkDH: m.Key}}
-		} else if m.Sender.LinkDH != m.Key || !isSignedHead(m) {
+		r.noteUnadmitted(a, m)
+		if m.Sender = r.WriterOf(a, m.Claimed()); m.Sender == nil || m.Sender.LinkDH != m.Key || !isSweptHead(a, m) {
 			unopened = append(unopened, s)
 			continue
 		}
@@ -82,4 +81,9 @@ func (r *Replica) openSealed(paper *crypt.Device) {
 			r.places.NoteHeard(s.Writer, heads[s].Stated.Counter) // The recovery's own sweep must not copy the slot again.
 		}
 	}
+}
+
+// HasUnopenedFinds reports whether a sweep has stored a slot or an edit that this device cannot open. Its folder may have the only copy.
+func (r *Replica) HasUnopenedFinds() bool {
+	return r.places.SealedWriters() > 0 || slices.ContainsFunc(r.carried.Orphans(), func(o carried.Entry) bool { return o.Lost && o.Waiting })
 }

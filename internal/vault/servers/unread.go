@@ -26,6 +26,9 @@ type Unread struct {
 type StoredUnread struct {
 	// Doubted is when the latest week began in which strangers' deposits at an earlier address count.
 	Doubted int64 `cbor:"140,keyasint,omitempty"`
+	// Guessed has, for some peers, the counter of an unopened statement that only a stranger's slot has suggested. Strangers are the writers of those slots.
+	Guessed   map[format.DeviceID]uint64 `cbor:"880,keyasint,omitempty"`
+	Strangers []format.PublicKey         `cbor:"881,keyasint,omitempty"`
 	// FormerKeys are the link keys that the folder had before it was last paired again. The roster may not have them.
 	FormerKeys []format.PublicKey `cbor:"197,keyasint,omitempty"`
 	// FormerLeases are the counters up to which the folder held all that its identities had before it was paired again.

@@ -1,6 +1,9 @@
 package servers
 
 import (
+	"maps"
+	"slices"
+
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
@@ -13,6 +16,15 @@ import (
 
 // NoteUnopened notes that a mailbox has a peer's statement which this device cannot open.
 func (dp *Unread) NoteUnopened(id format.DeviceID, counter uint64) {
+	if p := dp.peers.Get(id); p != nil && dp.state.Guessed[id] != 0 && counter > dp.accountedFor(p) {
+		delete(dp.state.Guessed, id)
+		dp.tx.Mark(txn.Status)
+		dp.observer.Unsaved(true)
+	}
+	dp.noteUnopened(id, counter)
+}
+
+func (dp *Unread) noteUnopened(id format.DeviceID, counter uint64) {
 	if p := dp.peers.Get(id); p != nil && counter > max(p.Unopened, p.Stated.Counter) {
 		dp.peers.NoteUnopened(p, counter)
 		dp.tx.Mark(txn.Status)
@@ -34,13 +46,47 @@ func (dp *Unread) NoteForgetful(p *peers.Peer, place crypt.Secret, counter, next
 }
 
 // NoteUnopenedStranger is NoteUnopened for a writer that is unknown here. It may be any peer under new keys of its own.
-func (dp *Unread) NoteUnopenedStranger() {
+func (dp *Unread) NoteUnopenedStranger(key format.PublicKey) {
+	if dp.isKnownToBeOut(key) {
+		return
+	}
+	maps.DeleteFunc(dp.state.Guessed, func(id format.DeviceID, _ uint64) bool { return dp.peers.Get(id) == nil })
 	for _, p := range dp.peers.All() {
 		// A newcomer has yet to learn who has been removed, and whose slots those are.
-		if p.Stated.Row(dp.local.ID) == nil && (p.Stated.Counter != 0 || dp.local.Joining == nil) {
-			dp.NoteUnopened(p.ID, dp.accountedFor(p)+1)
+		if p.Stated.Row(dp.local.ID) != nil || p.Stated.Counter == 0 && dp.local.Joining != nil {
+			continue
+		}
+		if counter := dp.accountedFor(p) + 1; counter > p.Unopened {
+			if dp.state.Guessed == nil {
+				dp.state.Guessed = map[format.DeviceID]uint64{}
+			}
+			dp.state.Guessed[p.ID] = counter
+			dp.noteUnopened(p.ID, counter)
 		}
 	}
+	if len(dp.state.Guessed) == 0 || slices.Contains(dp.state.Strangers, key) {
+		return
+	}
+	if dp.state.Strangers = slices.DeleteFunc(dp.state.Strangers, dp.isKnownToBeOut); len(dp.state.Strangers) < maxStrangers {
+		dp.state.Strangers = append(dp.state.Strangers, key)
+	} else { // With too many to follow, the guess stands whatever is heard of them.
+		dp.state.Guessed, dp.state.Strangers = nil, nil
+	}
+	dp.tx.Mark(txn.Status)
+	dp.observer.Unsaved(true)
+}
+
+const maxStrangers = 16
+
+// isKnownToBeOut reports whether a writer that this device's roster lacks cannot be a peer under new keys. A recovery from an
+// older backup leaves such slots at home: those of the devices that were paired after it.
+func (dp *Unread) isKnownToBeOut(key format.PublicKey) bool {
+	return dp.places.IsHeard(key, 0) || dp.peers.IsOutsider(key)
+}
+
+// wasGuessedWrongly reports whether only strangers' slots suggested that a peer has changed, and each has since been accounted for.
+func (dp *Unread) wasGuessedWrongly(p *peers.Peer) bool {
+	return dp.state.Guessed[p.ID] == p.Unopened && !slices.ContainsFunc(dp.state.Strangers, func(key format.PublicKey) bool { return !dp.isKnownToBeOut(key) })
 }
 
 // LeftUnopened reports whether a peer may have changed since the last statement of its that is known here.
@@ -50,7 +96,7 @@ func (dp *Unread) LeftUnopened(p *peers.Peer) bool {
 	if p.Forgetful > p.Stated.Counter && p.Echoed < p.ForgetfulAt {
 		return true
 	}
-	return p.Stated.Row(dp.local.ID) == nil && p.Unopened > dp.accountedFor(p) &&
+	return p.Stated.Row(dp.local.ID) == nil && p.Unopened > dp.accountedFor(p) && !dp.wasGuessedWrongly(p) &&
 		(dp.local.Since(p.UnopenedAt) < wire.Retention || !dp.peers.Any((*peers.Peer).HasEverEchoed))
 }
 

@@ -166,6 +166,9 @@ func OfExport(all []Lack) []Lack {
 }
 
 // OfBackup leaves those by which a copy of all that is stored falls short. It has the held values, and rival records.
+// It also has the duty of an unfinished sweep, so a recovery from it reads the same mailboxes, or says that it is too late.
 func OfBackup(all []Lack) []Lack {
-	return slices.DeleteFunc(all, func(l Lack) bool { return l.Reason.IsOfSomeRecords() || l.Reason.shortensNoCopy() })
+	return slices.DeleteFunc(all, func(l Lack) bool {
+		return l.Reason.IsOfSomeRecords() || l.Reason.shortensNoCopy() || l.Reason == Unswept && !l.Final
+	})
 }
