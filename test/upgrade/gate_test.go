@@ -120,6 +120,7 @@ func acrossTheGate(t *testing.T, release string) {
 	v.stopServers()
 	recovered := v.device("recovered", today)
 	recovered.must(v.paperKey, "recover", "--backup", v.path("backup"), "--any-signer", "--name", "recovered", "--yes", "--no-servers")
+	recovered.unswept = true
 	recovered.expect(inBackup)
 }
 

@@ -127,6 +127,8 @@ type device struct {
 	*vault
 	name, release string
 	locked        bool
+	// unswept says that it has stored a removal, and reached no mailbox since.
+	unswept bool
 }
 
 func (v *vault) device(name, release string) *device {

@@ -24,6 +24,9 @@ func forEachRelease(t *testing.T, test func(t *testing.T, release string)) {
 func (d *device) expect(passwords map[string]string, held ...string) {
 	d.Helper()
 	var doubts []keystead.DoubtReason
+	if d.unswept {
+		doubts = append(doubts, keystead.DoubtUnswept)
+	}
 	if len(held) > 0 {
 		doubts = append(doubts, keystead.DoubtHeld)
 	}
@@ -189,6 +192,7 @@ func TestOldBundlesAndBackupsOpenAfterTheUpgrade(t *testing.T) {
 		laptop.set("mail", "in the log")
 		laptop.must("", "backup", v.path("backup"))
 		v.ok(laptop.carry(desk))
+		desk.unswept = true
 		desk.expect(map[string]string{"bank": "in the snapshot", "mail": "in the log", "desk": "new side"})
 		desk.expectOutdated("laptop")
 		if desk.peer("phone").State != "removed" {
@@ -197,6 +201,7 @@ func TestOldBundlesAndBackupsOpenAfterTheUpgrade(t *testing.T) {
 
 		recovered := v.device("recovered", today)
 		recovered.must(v.paperKey, "recover", "--backup", v.path("backup"), "--any-signer", "--name", "recovered", "--yes", "--servers-only")
+		recovered.unswept = true
 		recovered.expect(map[string]string{"bank": "in the snapshot", "mail": "in the log"})
 	})
 }

@@ -45,7 +45,7 @@ const (
 	RevisionsItem
 	ChunkItem
 	PackItem  // several small chunks; Item.Last has the first eight bytes of each one's hash
-	GrantItem // a page with the paper key's share of some grants, which only a sweep reads
+	GrantItem // a page with the paper key's share of some grants
 )
 
 // HoldsChunks reports whether an item is no page.

@@ -10,7 +10,7 @@ import (
 
 // A deposit has only what peers lack, so once they have a content key its grant is in no slot. If they are then lost, a backup from
 // before that key opens none of the deposit's edits. So the paper key's share of the grant goes beside the edits, in an
-// unsigned Keys revision. Only a sweep fetches it.
+// unsigned Keys revision. Only a sweep fetches it, and a folder that reads what it has forgotten.
 
 // maxKeyLinks bounds the earlier keys to which it leads.
 const maxKeyLinks = 16
@@ -74,4 +74,12 @@ func (x *Exchange) paperShareOf(a *format.Revision, granted bool) *format.Revisi
 	}
 	unsigned := func(format.Hash) format.Signature { return format.Signature{} }
 	return format.NewRevision(x.replica.Vault(), format.Header{Kind: format.Keys, Author: paper, Seq: 1, Op: op}, nil, unsigned)
+}
+
+// neededGrants returns that page of a deposit, unless this device has all that the deposit's writer had.
+func (x *Exchange) neededGrants(o *Offer) []format.Item {
+	if x.replica.Graph().HoldsAll(o.Stated.Frontier()) {
+		return nil
+	}
+	return o.pick(func(item format.Item) bool { return item.Kind == format.GrantItem })
 }

@@ -67,11 +67,7 @@ func (b *Mailbox) sweptItems(in *inheritance) []format.Item {
 	for _, item := range o.items {
 		o.done[item.ID] = o.done[item.ID] || !item.HoldsChunks() && in.of.HasPage(item.ID)
 	}
-	var grants []format.Item
-	if !x.replica.Graph().HoldsAll(o.Stated.Frontier()) {
-		grants = o.pick(func(item format.Item) bool { return item.Kind == format.GrantItem })
-	}
-	needed := slices.Concat(grants, x.NeededPages(o), x.NeededChunks(o, false))
+	needed := slices.Concat(x.neededGrants(o), x.NeededPages(o), x.NeededChunks(o, false))
 	if len(needed) > 0 && !x.replica.Places.MayTake(in.of, o.Stated.Device) {
 		return nil
 	}

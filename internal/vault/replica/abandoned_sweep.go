@@ -7,6 +7,7 @@ import (
 	"keystead.example/keystead/internal/vault/carried"
 	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/servers"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // takeLost holds the edits that lie in a swept slot, unless their author is paired. The writer may have passed on the only copy
@@ -57,6 +58,19 @@ func (r *Replica) isLostAuthors(a *servers.Abandoned, writer format.DeviceID, re
 	return !a.Others[rev.Author] && !r.places.IsSpurned(writer)
 }
 
+// TakePaperGrants takes that page of a deposit of this folder's own. A restore may have made it forget the key of the edits there.
+func (r *Replica) TakePaperGrants(page *Mail) {
+	for _, rev := range page.ParsedRevisions {
+		if rev.Kind == format.Keys && len(r.places.Grants()) < maxOwnGrants {
+			r.places.KeepGrant(rev)
+		}
+	}
+	r.tx.Mark(txn.Upkeep)
+}
+
+// maxOwnGrants bounds what a thief with this folder's keys can make it store in that way.
+const maxOwnGrants = 64
+
 // offerGrants puts the swept grants beside the edits that lack a key. The next hand-over tries them.
 func (r *Replica) offerGrants() {
 	lacksKey := func(o carried.Entry) bool {
@@ -75,6 +89,7 @@ func (r *Replica) HasSwept(a *servers.Abandoned, tip format.Ref) bool {
 // tendSweep comes before a hand-over.
 func (r *Replica) tendSweep() {
 	r.places.Sweep()
+	r.offerGrants()
 	r.dropLost(func(o *carried.Entry) bool {
 		return r.carried.IsCopied(o.First()) || r.local.Graph.Holds(o.Ref) || r.places.IsSpurned(o.Ref.Author)
 	})

@@ -22,6 +22,9 @@ func (r *Replica) SealedWriter(a *servers.Abandoned, head []byte, counterOf func
 	if err != nil || a.GivenUp || a.NoCopies || m.Unaddressed || m.Sender.Paired() {
 		return key, 0, false
 	}
+	if head[0] < format.Version { // Nothing of format version 1 was called left, and no sweep reads it.
+		return key, 0, false
+	}
 	if m.Sender == nil && r.unread.WasOwnKey(m.Key) { // The folder's earlier store has been handed over.
 		return key, 0, false
 	}
@@ -60,7 +63,7 @@ func (r *Replica) openSealed(paper *crypt.Device) {
 			unopened = append(unopened, s)
 			continue
 		}
-		r.TakeAbandoned(a, m)
+		r.takeLost(a, m.Sender.ID, slices.Concat(m.ParsedActs, m.ParsedRevisions))
 		whole := r.readParts(a, s, m)
 		if read[s] = s.IsWhole() || !r.places.IsCopying(); read[s] {
 			wasCut, seen := cut[s.Writer]

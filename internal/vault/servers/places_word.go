@@ -161,7 +161,7 @@ func (pl *Places) SettleWord(handedOver bool) (news bool) {
 		f.Word.Removals = format.Digest{}
 		pl.saveFound()
 	}
-	if a == nil {
+	if len(pl.unexpired()) == 0 {
 		pl.dropGrants()
 	}
 	if !handedOver || f.Bound || a != nil && a.IsOwed() || pl.local.IsRestored() {
