@@ -70,6 +70,7 @@ func (r *Replica) openSealed(paper *crypt.Device) {
 			cut[s.Writer] = !whole && (wasCut || !seen)
 		}
 	}
+	r.places.NoteUnsealed(a)
 	r.places.DropSealed(func(s *servers.Sealed) bool { return read[s] || slices.Contains(unopened, s) })
 	for _, s := range unopened {
 		if s.Listed {

@@ -105,6 +105,13 @@ func (pl *Places) CopyOf(box wire.Name, slot *wire.Slot, writer format.PublicKey
 // HasCopy is false once a copy is dropped.
 func (pl *Places) HasCopy(s *Sealed) bool { return slices.Contains(pl.found().Copies, s) }
 
+// NoteUnsealed has the sweep pass over the edits that the paper key has taken from the copies.
+func (pl *Places) NoteUnsealed(taken *Abandoned) {
+	if a := pl.sweep(); a != nil {
+		a.Aside = append(a.Aside, taken.Aside...)
+	}
+}
+
 // IsCopying reports whether a copy that is not whole may have what no other does.
 func (pl *Places) IsCopying() bool {
 	a := pl.sweep()
