@@ -56,6 +56,7 @@ To understand today's design, start with these:
 | Exchanges | [exchange](exchange.md) | who tells whom, and when a mailbox is written |
 | | [what-sync-claims](what-sync-claims.md) | what exit 0 from `sync` means, peer by peer |
 | | [one-list-of-sites](one-list-of-sites.md) | where an edit may lie, for authors, readers and removers |
+| | [every-device-sweeps](every-device-sweeps.md) | who reads what a lost device left, with which keys, and what is a doubt |
 | | [six-mailboxes](six-mailboxes.md) | when `sync` may succeed on the word of mailboxes |
 | | [reach](reach.md) | a vault whose first six mailboxes all fail |
 | | [far-mailboxes](far-mailboxes.md) | meeting beyond the first twelve mailboxes |

@@ -1497,6 +1497,11 @@ These await a second reader.
 |---|---|---|
 | The transcript `roll` | `get` on the NAS first exits 7 with the good value, and exits 0 after `held discard` | The suspended phone's left edit is now read and held. Nothing tells it from an honest lost device's. It still must not apply |
 | `TestAnEarlierKeyIsKeptUntilEveryPeerHasHeard`, `TestAnEarlierKeyWhoseSlotsAreNeverReadIsKeptForAWeek` | They let a week pass on the clock, and no longer alter one stored entry | An earlier key now stays for the sweep's whole week, since a mailbox may come into view late. Both still want the key gone in the end |
+| The transcripts `copy_ahead_offline`, `locked_hears_of_a_move`, `no_history_offline`, `recover_short_backup`, `recover_unopened`, `remove_while_behind`, `restored_offline`, `restored_sponsor_offline`, `short_copies`, `unapproved_offline` and `unpaired_offline`; `TestARecoveredDeviceDoesNotForgetThatItIsBehind` | After a removal or recovery that reaches no mailbox they want the doubt `unswept` too, and end it. Each still wants its earlier list of doubts after that | A slot that has not been read is now a doubt, even offline |
+| `unapproved_offline`, `roll_named` | They want the doubt `sealed`. In the second, the laptop's `sync` exits 7 in place of 0 | The device has a copy of a slot that was sealed only to others |
+| `TestAcrossTheGateOneAtATime`, `TestOldBundlesAndBackupsOpenAfterTheUpgrade` | Three exports may exit 7 with the doubt `unswept`. What they must contain is unchanged | As in the first of these |
+| `TestAThiefsUselessGrantLeavesNoDoubt` | It is now `TestAThiefsUselessGrantLeavesOnlyADoubtThatTheOwnerCanEnd` | An edit without a key may be an honest one's. It still wants nothing held, and nothing left once the owner has given up |
+| `TestWhatIsTakenFromARemovedDevicesSlotIsBounded` | Stricter: another writer's edit is still taken, and the bound is a doubt | |
 
 ## A stale peer is named, and a late file is no loss
 

@@ -69,6 +69,15 @@ Each of these has the argument why no program could do better, a second reading 
 
 ## Fixed
 
+- [After a recovery, a newcomer doubted a sleeping peer for no reason](a-swept-strangers-slot-passes-for-a-sleepers.md)
+- [A thief's edits were held again after the owner had discarded them](a-thiefs-edits-are-held-again-after-a-discard.md)
+- [A lost device's slot counted as read past a bound, or after a week](an-unfinished-reading-counts-as-read.md)
+- [A left edit was lost if every remaining device was newer than it](a-newcomer-cannot-open-a-lost-devices-slot.md)
+- [A lost device's attachment was given up on a tight disk](a-lost-devices-attachment-is-given-up-on-a-tight-disk.md)
+- [Short syncs never finished reading a lost device's slot](short-syncs-never-finish-a-lost-devices-slot.md)
+- [After any removal, an older backup could not open a left edit](a-left-edits-grant-is-in-no-slot.md)
+- [A recovery never read the devices that its backup lacks](a-recovery-misses-devices-that-its-backup-lacks.md)
+- [A lost device's edit was dropped if its grant was read later](a-lost-devices-edit-is-dropped-before-its-grant-comes.md)
 - [A machine that `renew --keep-old` made was taken for its original](a-copy-is-taken-for-its-original.md)
 - [After a copy's renewal, a restored device writes over its left edit](a-copys-renewal-hides-a-left-edit.md)
 - [A move to a new paper key abandons the device's own slot](a-move-abandons-its-own-slot.md)

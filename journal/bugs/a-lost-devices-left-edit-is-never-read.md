@@ -45,9 +45,9 @@ After a recovery, the grant is to no device that is left. The edit then waits, r
 - By reasoning: an edit under a third device's new key, whose grant the slot leaves to that device's own deposit, if that is read later.
 - By design: what lies past the bounds, and what is left after the reading, since a thief could go on for ever. A deposit that is sealed to neither the remover nor its backup's writer cannot be opened.
 
-Since 0.9.0 there is one sweep for all removed keys, which shares their grants and begins anew at each further removal. That ends the first two.
+Since 0.9.0 there is one sweep for all removed keys, which shares their grants and begins anew at each further removal. That ends the first two. The rest is [now a doubt](../every-device-sweeps.md).
 
 **Tests.** These scenarios fail without the fixes: `a-passed-on-edit-is-read-too-early`, `a-remover-reads-the-*`, `a-recovery-reads-another-*`, `a-rescue-reads-every-*`, `a-lost-devices-slot-*` and `a-thiefs-slot-is-read-once`. `two-lost-devices-are-removed-in-turn` failed in 16 of 20 seeds without the earlier places.
 `TestWhatIsTakenFromARemovedDevicesSlotIsBounded` fails without the bounds.
 The scenarios `a-lost-devices-edit-is-under-its-own-key`, `a-lost-devices-key-*` and `a-lost-device-passes-on-an-edit` failed without the second fix.
-`TestALostDevicesKeyOpensItsEditAndIsNotKept`, `TestAThiefsUselessGrantLeavesNoDoubt` and `TestAThiefsGrantDoesNotCostAnotherLostDevicesEdit` hold the thief's side.
+`TestALostDevicesKeyOpensItsEditAndIsNotKept`, `TestAThiefsUselessGrantLeavesOnlyADoubtThatTheOwnerCanEnd` and `TestAThiefsGrantDoesNotCostAnotherLostDevicesEdit` hold the thief's side.

@@ -19,7 +19,7 @@ So they are read once, within the same 4,096 revisions and 32 MiB, and only held
 
 **The price.** The vault has no name for an heir, and a thief could choose any. So its edits are held under the name `unknown`. `held discard --device unknown` takes them, and the removed device's name does not. `devices remove` does not list them, but `sync`, `status` and each read of such a record say that a value is held.
 
-**Not tried.** A chain of admissions that is too long for a head. By reasoning, its slot is still missed.
+**Not tried.** A chain of admissions that is too long for a head. By reasoning, its slot was still missed. Since 0.9.0 it is [copied, or after a recovery read](a-recovery-misses-devices-that-its-backup-lacks.md).
 
 **Tests.** These scenarios fail without the fix: `a-lost-devices-new-keys-are-read`, `a-lost-devices-recovered-keys-are-read`, `a-lost-devices-newcomer-is-read` and `a-lost-devices-keys-are-followed-twice`.
 `TestAnHeirsEditIsHeldAndItsAdmissionIsNotStored`, `TestASoundDevicesNewcomerIsNoHeir` and `TestAForgedAdmissionMakesNoHeir` hold the thief's side.
