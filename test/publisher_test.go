@@ -365,3 +365,20 @@ func TestOneSyncAsksAgainIfANewEditionLeavesItStranded(t *testing.T) {
 		}
 	})
 }
+
+func TestARecoveryAsksForTheLatestEditionAtOnce(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c := newCommunity(t, 1, 1)
+		laptop, phone := c.devices(1)[0], c.blank()
+		c.sync(laptop)
+		backup := c.backupOf(laptop)
+		c.replaceAll()
+		var err error
+		recovery := keystead.Recovery{PaperKey: c.paper, Name: "phone", Passphrase: passphrase}
+		phone.Vault, err = keystead.Recover(c.context(phone), phone.options, vouched(recovery), bytes.NewReader(backup))
+		c.ok(err)
+		if c.sync(phone); !c.hasLatest(phone) {
+			t.Error("its first sync succeeds on the backup's edition, which the lost devices may have left")
+		}
+	})
+}

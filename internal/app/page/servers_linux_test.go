@@ -61,6 +61,6 @@ func syncWhileTheServersAreDown(s *story) {
 	// A bundle stands for the servers' return, since another program may have taken their ports by now.
 	s.laptop.carryTo(s.phone)
 	s.phone.carryTo(s.laptop)
-	s.sees("Your edits are synced")
+	s.sees("No server answers") // No edit is local-only now, but nothing says that the others have none.
 	s.holds(`!document.querySelector(".toast")`)
 }

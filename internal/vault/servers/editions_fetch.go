@@ -81,6 +81,14 @@ func (el *Editions) Fetched(began int64, succeeded bool, validator string) {
 	el.Save()
 }
 
+// FetchNow makes a fetch due.
+func (el *Editions) FetchNow() {
+	if el.Serial() != 0 {
+		el.current.NextFetch = 0
+		el.Save()
+	}
+}
+
 // Slow reports whether a round should wait for the publisher for as long as it can.
 func (el *Editions) Slow() bool { return el.Current().Slow }
 
