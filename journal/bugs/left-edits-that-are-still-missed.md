@@ -6,12 +6,9 @@ State: open
 
 | Script in `lab/sim/known` | Harm | Likely cause |
 |---|---|---|
-| `second-recovery-from-one-backup.txt` | Lost, with a doubt whose remedies bring nothing | The writer is a device of the first recovery, of which the backup knows nothing |
-| `restored-to-before-the-place-moved.txt` | Lost in silence | No disk has the removal that chose the place where the edit lies |
-| `move-beside-a-keyless-left-edit.txt` | Lost, after `sync` has said that a key is lacking | The guard of a move asks for unread slots, and not for edits that only the old paper key opens |
 | `last-copy-is-down-during-a-recovery.txt` | Not read, in silence | Two emptied mailboxes of three count as read, since the new device has not seen them lose data |
 | `restored-peer-answers-for-its-mailboxes.txt` | A peer's `sync` succeeds without it | The answer of a device that is marked as restored stands in for its mailboxes |
 | `older-slot-of-a-restored-peer-is-passed-over.txt` | The same, with all servers up | The slot's statement is older than one that the reader has heard |
 | `disk-is-put-back-three-times.txt` | The same | Not traced |
 
-**What was tried.** Nothing yet, for want of time.
+**What was tried.** Three more were [mended in the sweep](../every-device-sweeps.md), and are now scenarios: `second-recovery-from-one-backup`, `restored-to-before-the-place-moved` and `move-beside-a-keyless-left-edit`. In the last, the move is now refused. Nothing was tried for the rest.
