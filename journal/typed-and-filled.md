@@ -8,8 +8,8 @@ The extension read a form's fields at each tap that looked like sending, and gue
 
 `typed.js` has both rules.
 
-- **A field's text is what the owner or Keystead last put there,** taken at the `input` event before the site's own handlers run. A form is noted again only after such an entry. Any other text is the page's. It is offered last, with a warning, and replaces nothing that was typed. It is dropped only if it is a row of stars or looks like a digest.
-- **The account** is the one that the form's own field names, or else whose password Keystead filled in there, or else a hidden `autocomplete=username` field. Any other name is a guess, and the card warns if the site has several accounts.
+- **A field's text is what the owner or Keystead last put there,** taken at the `input` event before the site's own handlers run. That event must follow a `beforeinput`, which a page's `execCommand` does not make. A form is noted again only after such an entry. Any other text is the page's. It is offered last, with a warning, and replaces nothing that was typed. It is dropped only if it is a row of stars or looks like a digest.
+- **The account** is the one that the form's own field names, or else whose password Keystead filled in there, or else a hidden `autocomplete=username` field. Any other name is a guess, and the card warns if the site has several accounts or there is no name at all.
 
 ## Options that lost
 

@@ -91,3 +91,11 @@ func FuzzFirstRecord(f *testing.F) {
 		}
 	})
 }
+
+func TestAnyPageCanTellThatAServerIsUp(t *testing.T) {
+	r := newRig(t, "wss", Config{})
+	answer := must(r.web.Do(must(http.NewRequestWithContext(t.Context(), http.MethodGet, "https://"+r.addr, nil)))) //nolint:bodyclose // The next line does.
+	if _ = answer.Body.Close(); answer.StatusCode >= 500 || answer.Header.Get("Access-Control-Allow-Origin") != "*" {
+		t.Errorf("a plain request got %s, with %v", answer.Status, answer.Header)
+	}
+}

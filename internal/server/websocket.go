@@ -46,6 +46,9 @@ func (s *Server) WebSocket(trusted []netip.Prefix) http.Handler {
 // upgrade answers a request for a WebSocket.
 func (st *stream) upgrade(w http.ResponseWriter, r *http.Request) (net.Conn, error) {
 	m := &meter{ResponseWriter: w, stream: st}
+	if r.Header.Get("Upgrade") == "" { // A device in Firefox asks so whether the server is back, and must be able to read the refusal.
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+	}
 	// A device in a browser comes from any origin. A page gains nothing by the visitor's browser, since no cookie is read.
 	ws, err := websocket.Accept(m, r, &websocket.AcceptOptions{Subprotocols: []string{wire.ALPN}, InsecureSkipVerify: true})
 	if err != nil {

@@ -8,6 +8,7 @@ The letter gives the kind: **L** lost data or a false "synced", **S** security, 
 
 ## Open
 
+- [An attachment fills a phone's disk](an-attachment-fills-a-phones-disk.md)
 - [Left edits that the random check still sees lost or missed](left-edits-that-are-still-missed.md)
 - [Six faults that the manual had filed as limits](C3-faults-that-were-filed-as-limits.md)
 - [A vault of several times the quota takes as many turns to erase](H10-a-vault-of-many-quotas-takes-many-turns.md)
@@ -790,6 +791,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [Secrets stay in clear text while the page is hidden](page-shows-secrets-after-it-was-hidden.md)
 - [A download that the browser refused counts as a backup](refused-download-counts-as-a-backup.md)
 - [One stray answer from its address locks the web app out](stray-answer-locks-the-web-app-out.md)
+- [Firefox returns a minute after its server](firefox-returns-a-minute-after-its-server.md)
 - [A later form replaces the login that waits to be saved](extension-drops-a-login-for-a-pin.md)
 - [The extension offers one account's new password only to another](extension-offers-the-wrong-account.md)
 - [The extension offers to save a site's scrambled copy of a password](extension-saves-a-scrambled-password.md)

@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** Only the same form, for the same name, replaces one. A form is known by the names of its password fields. Other passwords wait side by side, the newest first, and each card warns that there is another.
 
-**Limit.** Two steps whose fields have the same name look like a second try.
+**Limit.** Two steps whose fields are alike in name, label, placeholder and length look like a second try. The card [keeps the earlier password](../typed-and-filled.md#what-stays-a-guess).
 
 **Test.** `keepWhatWasTyped` in `TestTheExtension`, which had only the PIN without the fix.

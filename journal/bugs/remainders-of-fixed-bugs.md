@@ -41,7 +41,7 @@ Rows 13 and 14 are [stated limits](../../docs/security.md#limits-that-no-design-
 
 Each link has the cause.
 
-- The extension guesses [which masked field](extension-takes-the-wrong-field.md) has the new password, and a site that [scrambles it early](extension-saves-a-scrambled-password.md) can mislead it.
+- The extension takes [a second step whose field is just like the first](extension-drops-a-login-for-a-pin.md) for a second try.
 - In a crowd, a device with no UDP and no gateway is [back on its mailboxes after 12 to 22 s](mailboxes-are-back-late-after-an-outage.md).
 - A device that waits for [a rotted snapshot](what-a-rotted-snapshot-still-costs.md) cannot save.
 - A backup folder that is set [while its disk is not mounted](backups-go-to-an-empty-mount-point.md) is not noticed until that disk is first mounted, unless `/etc/fstab` lists it.

@@ -56,6 +56,14 @@ var savings = map[string]trial{
 		staying(`<p><input id=password type=password>`, `password.value = ''; password.placeholder = 'PIN'`),
 		"password=typed,send,password=4711,send", "?:typed ?:4711",
 	},
+	"rewritten": {
+		staying(boxes, `if (password.value === 'typed') { password.select(); document.execCommand('insertText', false, 'own') }`),
+		"user=bob,password=typed,send,okay", "bob:typed bob:own(page)",
+	},
+	"confirmed": {
+		posted(`<p><input id=other type=password>` + strings.Replace(passwordBox, "name=", "name=confirm_", 1) + sendButton),
+		"other=after,password<Fill in ann,send,?Welcome", "ann:after(several)",
+	},
 	"refused": {staying(boxes, `password.value = ''`), "user=ann,password=wrong,send,password<Fill in ann,send", ""},
 	"filled":  {posted(changeBoxes + sendButton), "old<Fill in ann,new=after,again=after,send,?Welcome", "ann:after"},
 	"hidden":  {posted(`<input hidden autocomplete=username value=cy>` + passwordBox + sendButton), "password=typed,send,?Welcome", "cy:typed"},
@@ -65,6 +73,7 @@ var savings = map[string]trial{
 // fillings want the values of the fields. A "*" stands for a new password.
 var fillings = map[string]trial{
 	"new-address": {posted(`<p><input id=other name=new_email type=email>` + passwordBox), "other=a@new.test,password<Fill in ann", "a@new.test,secret"},
+	"plain-words": {posted(`<p><input placeholder="Use your e-mail to log in">` + passwordBox), "password<Fill in ann", "ann,secret"},
 	"mail-server": {posted(`<p><input id=other type=password>` + passwordBox), "other=mail,password<Fill in ann", "mail,secret"},
 	"folded":      {posted(nameBox + `<div style="height:0;overflow:hidden"><input type=password></div>` + passwordBox), "user<Fill in ann", "ann,,secret"},
 	"all-new": {
@@ -197,6 +206,14 @@ func (s *surfer) warnOfOlderPasswords() {
 		must(s.laptop.Put(keystead.Change{Path: "Club", Set: map[string]string{"password": "after"}}))
 		s.sees("Club had this password before")
 		s.sees("Club got its password after you typed this one")
+		s.leaveChooserBy("Close")
+
+		s.visit("http://club.test/pin") // No name has been sent to this host.
+		s.tap("pin")
+		s.b.Type("4711" + webdriver.Enter)
+		s.sees("Welcome")
+		s.acceptTheOffer()
+		s.sees("Check which it was before you update one")
 		s.leaveChooserBy("Close")
 	})
 }

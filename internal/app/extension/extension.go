@@ -43,7 +43,7 @@ const (
 )
 
 // policy lets it run only its own code, in no frame, and reach the vault's servers, which can be anywhere.
-const policy = "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; style-src 'self'; img-src 'self'; connect-src 'self' https: wss: ws:; " +
+const policy = "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; style-src 'self'; img-src 'self'; connect-src 'self' https: http: wss: ws:; " +
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
 
 // Files are those of a package, by name.

@@ -24,7 +24,7 @@ const (
 	pagePolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; worker-src 'self'; manifest-src 'self'; " +
 		"base-uri 'none'; form-action 'none'; require-trusted-types-for 'script'; trusted-types keystead"
 	// Only the device may compile WebAssembly, and reach the vault's servers, which can be anywhere.
-	workerPolicy = "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; connect-src 'self' https: wss: ws:"
+	workerPolicy = "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; connect-src 'self' https: http: wss: ws:"
 )
 
 const (

@@ -36,6 +36,17 @@ func BrowserGet(ctx context.Context, address string, most int) (body []byte, err
 	return body, nil
 }
 
+// answers reports whether a plain request reaches a server, and not only a proxy before it.
+func answers(ctx context.Context, address string) bool {
+	abort := js.Global().Get("AbortController").New()
+	defer abort.Call("abort")
+	defer context.AfterFunc(ctx, func() { abort.Call("abort") })()
+	response, err := settle(js.Global().Call("fetch", address, map[string]any{
+		"signal": abort.Get("signal"), "cache": "no-store", "credentials": "omit", "referrerPolicy": "no-referrer", "redirect": "error",
+	}))
+	return err == nil && response.Get("status").Int() < 500
+}
+
 // settle waits for a promise.
 func settle(promise js.Value) (value js.Value, err error) {
 	settled := make(chan struct{})

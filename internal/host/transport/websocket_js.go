@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	"strings"
 	"sync"
 	"syscall/js"
 	"time"
@@ -29,10 +30,26 @@ const HasSockets = false
 // onPlatform has the dialer open a server's WebSocket.
 func (d Dialer) onPlatform(address *url.URL) Dialer {
 	d.Dial = func(ctx context.Context, _, _ string) (net.Conn, error) {
-		return dialWebSocket(ctx, address.String())
+		if !inFirefox {
+			return dialWebSocket(ctx, address.String())
+		}
+		plain := url.URL{Scheme: strings.Replace(address.Scheme, "ws", "http", 1), Host: address.Host, Path: address.Path}
+		if firefoxRedials.mustAsk(plain.String()) && !answers(ctx, plain.String()) {
+			return nil, errors.New("the server does not answer")
+		}
+		conn, err := dialWebSocket(ctx, address.String())
+		firefoxRedials.note(plain.String(), err == nil)
+		return conn, err
 	}
 	return d
 }
+
+var (
+	navigator = js.Global().Get("navigator")
+	inFirefox = navigator.Truthy() && strings.Contains(navigator.Get("userAgent").String(), "Firefox/")
+	// firefoxRedials is for the whole program, as the browser's own count is.
+	firefoxRedials redials
+)
 
 // upgrade has nothing left to do.
 func (c *Conn) upgrade(context.Context, *url.URL) error { return nil }

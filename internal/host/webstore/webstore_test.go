@@ -3,6 +3,7 @@ package webstore_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"keystead.example/keystead/internal/host/storage/storagetest"
 	"keystead.example/keystead/internal/host/webstore"
 	"keystead.example/keystead/internal/host/webstore/webstoretest"
+	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/kv"
 )
@@ -155,4 +157,40 @@ func FuzzEntry(f *testing.F) {
 			}
 		}
 	})
+}
+
+// secretive is a browser that works its quota out from the disk's size, so that no site can tell how full that is.
+type secretive struct {
+	webstoretest.Memory
+	free int64
+}
+
+func (s *secretive) Space() storage.Space { return storage.Space{Free: 1 << 30, Total: 1 << 30} }
+
+func (s *secretive) Apply(change webstore.Change) error {
+	left := s.free
+	for _, e := range change.Put {
+		left -= int64(len(e.Value))
+	}
+	if left < 0 {
+		return webstore.ErrFull
+	}
+	s.free = left
+	return s.Memory.Apply(change)
+}
+
+func TestAttachmentsLeaveRoomOnADiskThatTheBrowserHides(t *testing.T) {
+	db := &secretive{free: 12 << 20}
+	store := must(must(webstore.New(db, db).Lock("phone", true)).Stage())
+	must(0, store.Install())
+	for n := byte(0); store.Room() >= 1<<20; n++ {
+		if store.Commit([]kv.Write{{Table: kv.Chunks, Key: []byte{n}, Value: make([]byte, 1<<20)}}) != nil {
+			break
+		}
+	}
+	var wrong error
+	if db.free < storage.LeastReserve {
+		wrong = fmt.Errorf("attachments have left %d bytes", db.free)
+	}
+	knownbug.Shows(t, "an-attachment-fills-a-phones-disk", wrong)
 }

@@ -92,13 +92,14 @@ export function saveCard({ address, login, password, guessed, source, hasRival, 
     const offered = saved ? [] : same;
     // Unless the form or the owner has named the account, it can be any.
     const isNamed = name.value && !(guessed && name.value === login);
+    const isUnsure = !isNamed && accounts.length > (name.value ? 1 : 0);
     const others = isNamed ? [] : accounts.filter((choice) => !choice.saved && !offered.includes(choice));
     fill(
       options,
       saved
         ? [p("The vault has this login already, as ", named(saved.path), "."), row(button("Good", () => end("Nothing was changed."), "primary"))]
         : [
-            !isNamed && accounts.length > 1 && note("warning", "The form did not name the account, and this site has several. Check which it was."),
+            isUnsure && note("warning", "The form did not name the account. Check which it was before you update one."),
             offered.map(update),
             row(
               button("Save as a new login", () => save(), offered.length ? "" : "primary"),

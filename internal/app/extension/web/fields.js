@@ -58,7 +58,8 @@ const fields = (() => {
   const isLogin = (box) => isText(box) && (isFor(box, "username") || box.type === "email" || isNamed(box, /user|login|e.?mail|account|identifier/i));
 
   /** Whether a field is for what the form is about, such as a new address or a payee, and not for who sends it. @param {HTMLInputElement} box */
-  const isSubject = (box) => !isFor(box, "username") && isNamed(box, /(?<![a-z])(new|to)(?![a-z])|new.?(user|login|e.?mail)|recipient|payee|invit/i);
+  const isSubject = (box) =>
+    !isFor(box, "username") && isNamed(box, /(?<![a-z])new(?![a-z])|new.?(user|login|e.?mail)|^to(?![a-z])|^(pay|send).?to|recipient|payee|invit/i);
 
   /** Whether a field says which account the form is for. @param {HTMLInputElement} box */
   const namesAccount = (box) => isLogin(box) && !isSubject(box);
@@ -177,7 +178,8 @@ const fields = (() => {
     const full = of.passwords.filter((box) => textOf(box) && !of.codes.includes(box));
     const twice = full.find((box) => full.some((other) => other !== box && textOf(other) === textOf(box)));
     const box = twice ?? fresh(of).findLast((box) => full.includes(box)) ?? full.at(-1);
-    const isSure = !box || !!twice || full.length < 2 || isNew(box) || (full.length === 2 && !!full[0] && isOld(full[0]));
+    const called = full.filter((one) => isNew(one) && !isNamed(one, /confirm/i)); // A site may ask one to confirm with the present one.
+    const isSure = !!twice || full.length < 2 || (called.length === 1 && called[0] === box);
     return { box, others: isSure ? [] : full.filter((other) => other !== box && !isOld(other)), isSure };
   }
 

@@ -98,8 +98,19 @@
     const target = targetOf(event);
     if (!target) return;
     sending.acted();
-    if (event.type !== "input") fields.noteMasked(target);
-    else if (target instanceof HTMLInputElement && (target === touched || fields.isPassword(target))) typed.enter(target, target.value, "owner");
+    fields.noteMasked(target);
+  }
+
+  /** The field in which the owner is making an edit. A page's execCommand makes a trusted `input` too, but no `beforeinput`. @type {Element | undefined} */
+  let editing;
+
+  /** @param {Event} event */
+  function edited(event) {
+    const box = targetOf(event);
+    if (!(box instanceof HTMLInputElement) || (box !== editing && event instanceof InputEvent && !box.matches(":autofill"))) return;
+    editing = undefined;
+    sending.acted();
+    if (box === touched || fields.isPassword(box)) typed.enter(box, box.value, "owner");
   }
 
   /** @type {Port<FromFrame, Values> | undefined} */
@@ -143,7 +154,8 @@
     ["resize", () => key?.host.isConnected && placeKey()],
     ["pointerdown", acted],
     ["keydown", acted],
-    ["input", acted],
+    ["beforeinput", (event) => (editing = targetOf(event))],
+    ["input", edited],
     ["submit", (event) => sending.sent(targetOf(event))],
     ["formdata", (event) => sending.maybeSent(targetOf(event))],
     ["keydown", (event) => event instanceof KeyboardEvent && event.key === "Enter" && targetOf(event) === touched && sending.sent(touched)],
