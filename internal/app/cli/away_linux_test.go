@@ -108,6 +108,18 @@ func newDesk(t *testing.T, settings ...string) *desk {
 	return d
 }
 
+type listedSession struct {
+	ID         string
+	UID        uint32
+	User, Seat string
+	Path       dbus.ObjectPath
+}
+
+// announce tells of a session that is new, or has been removed.
+func (d *desk) announce(what string, session dbus.ObjectPath) error {
+	return d.system.Emit(logindPath, logind+".Manager.Session"+what, "1", logindPath+session)
+}
+
 func (d *desk) playLogind() {
 	_, err := d.system.RequestName(logind, 0)
 	d.ok(err)
@@ -119,13 +131,22 @@ func (d *desk) playLogind() {
 		d.inhibitors <- r
 		d.inhibitors <- w
 		return dbus.UnixFD(w.Fd()), nil
+	}, "ListSessions": func() ([]listedSession, *dbus.Error) {
+		return []listedSession{{Path: logindPath + "/session/ours"}, {Path: logindPath + "/session/theirs"}, {Path: logindPath + "/session/ssh"}}, nil
 	}}, logindPath, logind+".Manager"))
 	type user struct {
 		ID   uint32
 		Path dbus.ObjectPath
 	}
-	for session, id := range map[dbus.ObjectPath]int{"/session/ours": os.Getuid(), "/session/theirs": os.Getuid() + 1} {
-		get := func(_, _ string) (dbus.Variant, *dbus.Error) { return dbus.MakeVariant(user{uint32(id), "/user"}), nil }
+	own := os.Getuid()
+	for session, id := range map[dbus.ObjectPath]int{"/session/ours": own, "/session/next": own, "/session/ssh": own, "/session/theirs": own + 1} {
+		get := func(_, name string) (dbus.Variant, *dbus.Error) {
+			known := map[string]any{"User": user{uint32(id), "/user"}, "Type": "wayland", "State": "active"}
+			if session == "/session/ssh" {
+				known["Type"] = "tty"
+			}
+			return dbus.MakeVariant(known[name]), nil
+		}
 		d.ok(d.system.ExportMethodTable(map[string]any{"Get": get}, logindPath+session, "org.freedesktop.DBus.Properties"))
 	}
 }
@@ -197,6 +218,10 @@ func TestTheVaultLocksWithTheScreen(t *testing.T) {
 	}
 	d.locksBy("logind's order", func() error { return d.system.Emit(logindPath+"/session/ours", logind+".Session.Lock") })
 	d.locksBy("logind's hint", func() error { return d.hint("/session/ours", true) })
+	d.locksBy("a logout", func() error { return d.announce("Removed", "/session/ours") })
+	d.locksBy("the next one", func() error {
+		return errors.Join(d.announce("New", "/session/next"), d.announce("Removed", "/session/next"))
+	})
 	d.locksBy("the session's end", func() error { d.endSession(); return nil })
 }
 
@@ -226,6 +251,7 @@ func TestWhatDoesNotLockTheVault(t *testing.T) {
 		d.session.Emit("/Player", "org.example.Player.ActiveChanged", true),
 		d.connect(d.systemAddress).Emit(logindPath, logind+".Manager.PrepareForSleep", true),
 		d.system.Emit(logindPath+"/session/theirs", logind+".Session.Lock"),
+		d.announce("Removed", "/session/theirs"), d.announce("Removed", "/session/ssh"),
 		d.hint("/session/theirs", true), d.hint("/session/ours", false), d.sleep(false)))
 	if d.inhibitor(); d.isLocked() { // It asks again on waking, so it has heard all that logind sent.
 		t.Error("it is locked")

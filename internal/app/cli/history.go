@@ -212,8 +212,12 @@ func (a *app) pickValue(c keystead.Conflict, keep string, reveal bool) (string, 
 		}
 		return "", cmp.Or(err, console.ErrDeclined)
 	}
+	written, err := a.valuesNamed(c.Values, keep)
+	if err != nil {
+		return "", fmt.Errorf("--keep: %w", err)
+	}
 	matches := slices.DeleteFunc(slices.Clone(c.Values), func(v keystead.Value) bool {
-		return !names.Same(v.Device, keep) && !hasID(v, keep) && (keep != "current" || !v.Current) && (keep != "imported" || !v.Imported)
+		return !slices.Contains(valueIDs(written), v.ID) && !hasID(v, keep) && (keep != "current" || !v.Current) && (keep != "imported" || !v.Imported)
 	})
 	if len(matches) != 1 {
 		return "", exit.WithHint(fmt.Errorf("--keep fits %s of %q", prose.Count(len(matches), "value"), c.Path),

@@ -313,6 +313,10 @@ func (a *app) renewCmd() *cobra.Command {
 			return fmt.Errorf("renew: %w", err)
 		}
 		a.saved("this device is now %q, with new keys", name)
+		if !keepOld {
+			console.Say("A copy of this folder still has all that it held, and what it has saved stays. If one is in other hands, " +
+				"look at `keystead log`, undo what is not yours, and change your passwords.")
+		}
 		return nil
 	})
 	cmd.Flags().StringVar(&name, "name", "", "the new identity's name (default: the old name, with -2 if that stays in use)")

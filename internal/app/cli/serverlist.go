@@ -170,11 +170,15 @@ func (a *app) fetchServers(address string) ([]byte, error) {
 	if err != nil {
 		return nil, exit.WithHint(exit.Usagef("%w", err), "download the list yourself, and give the file")
 	}
+	cfg, err := a.config()
+	if err != nil {
+		return nil, err
+	}
 	u, _ := url.Parse(location)
 	pinned := serverlist.List{Publisher: key}
 	ctx, cancel := context.WithTimeout(a.ctx, listTimeout)
 	defer cancel()
-	list, _, err := publisher.Fetch(ctx, transport.Dialer{}.HTTPS(), address, "")
+	list, _, err := publisher.Fetch(ctx, transport.Dialer{Chosen: func() string { return cfg.Options.Network.Proxy }}.HTTPS(), address, "")
 	switch {
 	case err != nil:
 	case list == nil:

@@ -31,6 +31,13 @@ func TestAServerListComesFromAWebAddress(t *testing.T) {
 		"signed": {Data: list.Marshal()}, "unsigned": {Data: h.list}, "page": {Data: []byte("<html>")},
 	}))
 	defer site.Close()
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if conn, _, err := http.NewResponseController(w).Hijack(); err == nil {
+			_, _ = fmt.Fprint(conn, "HTTP/1.1 403 Kept Out By The Proxy\r\n\r\n")
+			_ = conn.Close()
+		}
+	}))
+	defer proxy.Close()
 	roots := filepath.Join(h.home, "roots")
 	h.ok(os.WriteFile(roots, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: site.Certificate().Raw}), 0o600))
 	for _, c := range []struct {
@@ -48,11 +55,14 @@ func TestAServerListComesFromAWebAddress(t *testing.T) {
 		{"servers set URL/signed", roots, "publisher " + key, true},
 		{"servers set URL/signed#" + key, roots, "adopted", true},
 		{"servers", roots, key, true},
+		{"config set proxy " + proxy.URL, roots, "", true},
+		{"servers set https://publisher.invalid/signed", roots, "Kept Out By The Proxy", false},
 	} {
 		cmd := exec.CommandContext(t.Context(), "keystead", strings.Fields(strings.Replace(c.args, "URL", site.URL, 1))...)
 		cmd.Env = []string{
 			"KEYSTEAD_DIR=" + filepath.Join(h.home, "laptop"), "XDG_STATE_HOME=" + h.home, "KEYSTEAD_NETWORK=servers-only",
 			"KEYSTEAD_PASSPHRASE_FILE=" + filepath.Join(h.home, "passphrase"), "SSL_CERT_FILE=" + c.roots,
+			"HTTPS_PROXY=" + site.URL, // If the setting is ignored, the request still stays among the test's servers.
 		}
 		if said, err := cmd.CombinedOutput(); (err == nil) != c.ok || !strings.Contains(string(said), c.want) {
 			t.Errorf("%s: %v\n%s", c.args, err, said)

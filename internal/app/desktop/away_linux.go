@@ -31,7 +31,7 @@ const (
 	logindPatience = 2 * time.Second
 )
 
-// WhenAway calls lock each time that the screen locks or the machine is about to sleep, until ctx ends. Sleep waits for it.
+// WhenAway calls lock each time that the screen locks, the owner logs out of his desktop, or the machine is about to sleep, until ctx ends. Sleep waits for it.
 // It does nothing outside a session that has a bus, as on a server. journal/unlocking.md has the reasons.
 func WhenAway(ctx context.Context, log *slog.Logger, lock func()) {
 	address := os.Getenv("DBUS_SESSION_BUS_ADDRESS") // The library would start a bus if there were none.
@@ -104,14 +104,15 @@ func watchLogind(ctx context.Context, log *slog.Logger, lock func()) error {
 	defer conn.Close()
 	from := dbus.WithMatchSender(logind)
 	signals, err := subscribe(conn,
-		[]dbus.MatchOption{from, dbus.WithMatchInterface(logindManager), dbus.WithMatchMember("PrepareForSleep")},
+		[]dbus.MatchOption{from, dbus.WithMatchInterface(logindManager)},
 		[]dbus.MatchOption{from, dbus.WithMatchInterface(logindSession), dbus.WithMatchMember("Lock")},
 		[]dbus.MatchOption{from, dbus.WithMatchInterface(properties), dbus.WithMatchArg(0, logindSession)})
 	if err != nil {
 		return err
 	}
-	l := logindClient{ctx: ctx, conn: conn}
+	l := logindClient{ctx: ctx, conn: conn, desktops: map[dbus.ObjectPath]bool{}}
 	defer l.allowSleep()
+	l.listDesktops()
 	log.Info("will lock on sleep", "first", l.delaySleep() == nil)
 	for s := range signals {
 		switch sleeps := s.Name == logindManager+".PrepareForSleep"; {
@@ -122,6 +123,8 @@ func watchLogind(ctx context.Context, log *slog.Logger, lock func()) error {
 		case sleeps:
 			_ = l.delaySleep() // Without it, the lock may have to wait until the machine wakes.
 		case locksSession(s) && !l.isAnotherUsers(s.Path):
+			lock()
+		case l.endsDesktop(s):
 			lock()
 		}
 	}
@@ -141,6 +144,8 @@ type logindClient struct {
 	ctx       context.Context
 	conn      *dbus.Conn
 	inhibitor *os.File // Sleep waits, for some seconds at most, until it is closed.
+	// desktops are this user's graphical sessions. One that has ended can no longer be asked whose it was.
+	desktops map[dbus.ObjectPath]bool
 }
 
 func (l *logindClient) call(on dbus.BusObject, method string, result any, args ...any) error {
@@ -162,6 +167,53 @@ func (l *logindClient) isAnotherUsers(session dbus.ObjectPath) bool {
 		Path dbus.ObjectPath
 	}
 	return l.call(l.conn.Object(logind, session), properties+".Get", &user, logindSession, "User") == nil && int64(user.ID) != int64(os.Getuid())
+}
+
+// text returns a session's property, or "" if logind does not tell.
+func (l *logindClient) text(session dbus.ObjectPath, property string) (value string) {
+	_ = l.call(l.conn.Object(logind, session), properties+".Get", &value, logindSession, property)
+	return value
+}
+
+func (l *logindClient) listDesktops() {
+	var sessions []struct {
+		ID         string
+		UID        uint32
+		User, Seat string
+		Path       dbus.ObjectPath
+	}
+	_ = l.call(l.conn.Object(logind, logindPath), logindManager+".ListSessions", &sessions) // With no logind there are none.
+	for _, s := range sessions {
+		l.noteDesktop(s.Path)
+	}
+}
+
+// noteDesktop passes over other sessions, since the end of a timer's job or of a login by SSH is no reason to lock.
+func (l *logindClient) noteDesktop(session dbus.ObjectPath) {
+	if slices.Contains([]string{"x11", "wayland", "mir"}, l.text(session, "Type")) && l.text(session, "State") != "closing" && !l.isAnotherUsers(session) {
+		l.desktops[session] = true
+	}
+}
+
+// endsDesktop follows the sessions, and reports whether a signal says that the owner has logged out of a desktop. The session's
+// bus may outlive that, and so may the session, as closing, while any of its programs runs.
+func (l *logindClient) endsDesktop(s *dbus.Signal) bool {
+	session := s.Path
+	if strings.HasPrefix(s.Name, logindManager+".") {
+		var id string
+		if !strings.HasPrefix(s.Name, logindManager+".Session") || dbus.Store(s.Body, &id, &session) != nil {
+			return false
+		}
+	}
+	if !l.desktops[session] {
+		l.noteDesktop(session) // It is new, or its type may have changed.
+		return false
+	}
+	ended := s.Name == logindManager+".SessionRemoved" || l.text(session, "State") == "closing"
+	if ended {
+		delete(l.desktops, session)
+	}
+	return ended
 }
 
 func (l *logindClient) delaySleep() error {

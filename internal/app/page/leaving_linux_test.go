@@ -52,3 +52,25 @@ func retireThisDevice(s *story) {
 	s.sees("Join my vault")
 	heir.gets("bank", "one")
 }
+
+func TestARetirementThatIsAnsweredLateCanBeFinished(t *testing.T) {
+	inHousehold(t, func(s *story) {
+		s.openLaptop()
+		askInVain := func() {
+			if s.laptop.command("devices", "retire", "--yes", "--timeout", "3s").Run() == nil {
+				s.Fatal("the laptop has retired with no other device online")
+			}
+			s.sees("Waits to retire")
+		}
+		askInVain()
+		s.click("Stay after all")
+		s.sees("This device stays")
+		askInVain()
+		rig.Background(s.T, s.phone.command("daemon", "--unlock"))
+		s.sees("Retired, not yet erased")
+		s.seesNo("Pair again")
+		s.click("Finish retiring")
+		s.givePassphrase()
+		s.sees("Join my vault")
+	})
+}

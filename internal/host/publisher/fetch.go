@@ -79,5 +79,12 @@ func staySecure(next *http.Request, earlier []*http.Request) error {
 	if next.URL.Scheme != "https" && earlier[len(earlier)-1].URL.Scheme == "https" || len(earlier) > maxRedirects {
 		return errors.New("the publisher redirects too often, or away from https")
 	}
+	if next.URL.Host != earlier[0].URL.Host {
+		// Nobody has signed the new address. Under https only a site that has that name gets the request, and no private address is dialled.
+		if next.URL.Scheme != "https" {
+			return errors.New("the publisher redirects to another host, with no https")
+		}
+		*next = *transport.OnlyPublic(next)
+	}
 	return nil
 }

@@ -47,6 +47,9 @@ func (l *List) AnswerRemovalsOf(removed format.DeviceID) {
 	l.answer(func(f *Finding) bool { return f.Detail == format.Remove.String() && f.Devices[1] == removed })
 }
 
+// OfferEnded is the Detail of the notice that a device no longer offers some server.
+const OfferEnded = "serve-ended"
+
 // OfRename returns the Detail of a rename's notice. Each has its own, so that an answer covers only what the owner has seen.
 func OfRename(act format.Hash) string { return format.Rename.String() + " " + act.String() }
 

@@ -188,22 +188,30 @@ func (pl *Places) AllServers() *serverlist.List {
 	return all
 }
 
-// AnnounceOwn tells the owner of an offer, unless it only moves servers that its device has just before offered.
+// AnnounceOwn tells the owner of the servers that an offer adds or takes away. It says nothing if that only moves them.
 func (pl *Places) AnnounceOwn(rev *format.Revision) {
-	own, ok := ownOf(rev)
-	if !ok || !pl.trust.Roster().Get(rev.Author).Paired() || len(pl.trust.Roster().Members) <= 2 {
+	if !pl.trust.Roster().Get(rev.Author).Paired() || len(pl.trust.Roster().Members) <= 2 {
 		return
 	}
 	var known []wire.Server
 	for _, act := range pl.latestOffers(func(a *format.Revision) bool { return a.Author == rev.Author && a.Seq < rev.Seq }) {
-		if before, ok := ownOf(act); ok {
-			known = slices.Concat(before.Relays, before.Mailboxes)
+		known = offeredBy(act)
+	}
+	report := func(detail string, some, others []wire.Server) {
+		isNew := func(s wire.Server) bool {
+			return !slices.ContainsFunc(others, func(o wire.Server) bool { return o.Key == s.Key })
+		}
+		if slices.ContainsFunc(some, isNew) {
+			pl.findings.Report(findings.Finding{Kind: findings.Membership, Devices: []format.DeviceID{rev.Author}, Detail: detail})
 		}
 	}
-	isNew := func(s wire.Server) bool {
-		return !slices.ContainsFunc(known, func(o wire.Server) bool { return o.Key == s.Key })
+	report(format.Serve.String(), offeredBy(rev), known)
+	report(findings.OfferEnded, known, offeredBy(rev)) // A stolen device can sign that while it is locked.
+}
+
+func offeredBy(act *format.Revision) []wire.Server {
+	if own, ok := ownOf(act); ok {
+		return slices.Concat(own.Relays, own.Mailboxes)
 	}
-	if slices.ContainsFunc(slices.Concat(own.Relays, own.Mailboxes), isNew) {
-		pl.findings.Report(findings.Finding{Kind: findings.Membership, Devices: []format.DeviceID{rev.Author}, Detail: format.Serve.String()})
-	}
+	return nil
 }

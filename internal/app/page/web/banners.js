@@ -4,12 +4,13 @@ import { forTerminal } from "./advice.js";
 import { button } from "./controls.js";
 import { h, note, row } from "./dom.js";
 import { needsBackup } from "./download.js";
+import { retire, stay } from "./leaving.js";
 import { pairAgain } from "./membership.js";
-import { doubts } from "./standing.js";
+import { doubts, ownRetirement } from "./standing.js";
 import { syncNow } from "./sync.js";
 import { sentence } from "./words.js";
 
-/** @typedef {"sync" | "join" | "review"} Step */
+/** @typedef {"sync" | "join" | "review" | "retire" | "stay"} Step */
 /** @typedef {{tone: import("./dom.js").Tone, text: string, steps?: Step[], advice?: string[]}} Banner */
 
 const bySyncing = "Switch on another of your devices, and sync. If it is gone for good, remove it under Devices.";
@@ -44,13 +45,20 @@ function ofDoubts(all) {
   return { tone: "warning", text, steps: [...new Set(known.map(([, step]) => step))], advice: all.map((d) => sentence(d.next)) };
 }
 
+/** A device that has asked to retire is erased only while Retire is waiting. @param {Overview} o @returns {Banner} */
+const ofRetiring = (o) =>
+  o.standing === "paired"
+    ? { tone: "warning", text: "This device has asked to be retired, and saves nothing until another takes over.", steps: ["stay"] }
+    : { tone: "warning", text: "Another device has taken over. This one still has the vault, until you erase it.", steps: ["retire"] };
+
 /** @param {Overview} o @param {boolean} inReview which has a card for some of them */
 export function banners(o, inReview) {
   /** @type {Banner[]} */
   const all = [
     { tone: "alarm", text: o.alarms?.[0] && !inReview ? `Alarm: ${o.alarms[0].what}` : "", steps: ["review"] },
     { tone: "alarm", text: o.fault && `This device cannot save: ${o.fault}` },
-    ofDoubts(doubts(o)),
+    ...(ownRetirement(o) ? [ofRetiring(o)] : []),
+    ofDoubts(doubts(o).filter((d) => d.reason !== "unpaired" || !ownRetirement(o))),
     { tone: "warning", text: needsBackup(o) ? "Only browsers hold this vault, and they can clear it. Back up under Tools, or pair a computer." : "" },
     { tone: "warning", text: o.backup_trouble ? `Backups are failing: ${o.backup_trouble}` : "" },
     { tone: "warning", text: o.no_room ? "Attachments wait until there is more room on the disk. Passwords go on syncing." : "" },
@@ -68,6 +76,8 @@ export function drawBanner({ tone, text, steps = [], advice }, go) {
   const buttons = {
     sync: () => button("Sync now", syncNow),
     join: pairAgain,
+    retire: () => button("Finish retiring", retire),
+    stay: () => button("Stay after all", stay),
     review: () => button("See what to do", () => go("Review")),
   };
   return note(tone, h("div", {}, text, advice && forTerminal(advice)), steps.length > 0 && row(steps.map((step) => buttons[step]())));

@@ -4,7 +4,7 @@ import { forTerminal, remedyInWords } from "./advice.js";
 import { call, download } from "./api.js";
 import { ask, button, toast } from "./controls.js";
 import { badge, h, hint, named, note, p, row, since } from "./dom.js";
-import { retiredCard } from "./leaving.js";
+import { retire, retiredCard } from "./leaving.js";
 import { approve, overrule, pairAgain, remove, renew } from "./membership.js";
 import { lastChanges } from "./recent.js";
 import { syncNow } from "./sync.js";
@@ -26,7 +26,7 @@ const titles = new Map([
   ["membership", "Was this you?"],
 ]);
 
-/** @typedef {Pick<Device, "id" | "name" | "self" | "state" | "renewed">} Member */
+/** @typedef {Pick<Device, "id" | "name" | "self" | "state" | "renewed" | "retirement">} Member */
 
 /** The next step in words, and its buttons. @param {Finding} f @param {Member[]} devices @param {(to: "Devices" | "Tools") => void} go @returns {[Child, ...Child[]]} */
 function nextStep(f, devices, go) {
@@ -35,6 +35,7 @@ function nextStep(f, devices, go) {
   /** @param {Member[]} some */
   const removals = (some) => some.map((d) => !d.self && d.state !== "removed" && button(["Remove ", named(d.name)], () => remove(d)));
   const renewal = button("Give this device new keys", renew);
+  if (f.kind === "removed" && first[0]?.retirement) return ["Its copy of the vault is still here.", button("Finish retiring", retire, "primary")];
   if (f.kind === "equivocation")
     return first[0]?.self
       ? ["If you restored this device, say that it was you. If it is a copy, give it new keys. If neither, remove it on another device.", renewal]

@@ -24,7 +24,7 @@ const refusals = [
   ["sole-purges", "This device may be the only one that can undo a recent purge. That ends 30 days after it, or with `keystead purge --now`."],
 ];
 
-function retire() {
+export function retire() {
   ask("Retire this device?", {
     body: [
       p("Once another device has all that this one holds, this one leaves the vault for good, and its copy is erased."),
@@ -44,6 +44,8 @@ function retire() {
     },
   });
 }
+
+export const stay = () => call("cancel-retiring", {}).then(() => toast("This device stays, unless its removal is signed already."));
 
 /** @param {Named} device */
 const confirm = (device) =>
@@ -72,7 +74,7 @@ export const retiredCard = (u) =>
 export const leavingButtons = (d) => [
   d.state === "paired" && button("Rename", () => rename(d), "quiet"),
   d.self && (d.state === "paired" || !!d.retirement) && button("Retire", retire, "quiet"),
-  d.self && d.retirement === "asked" && button("Stay", () => call("cancel-retiring", {})),
+  d.self && d.retirement === "asked" && button("Stay", stay),
   !d.self && d.retirement === "unconfirmed" && answers(d),
 ];
 

@@ -144,8 +144,20 @@ const brought = ({ paired, edits, shortfall }) => [
     ),
 ];
 
+/** A copy signs with the keys that this device had, so only the owner can tell its changes from his own. @param {string[]} oldKeys */
+const tellOfCopy = (oldKeys) =>
+  showRecentChanges(
+    "This device has new keys",
+    oldKeys,
+    bullets([
+      "A copy keeps all that it already held. If someone else has one, change your passwords.",
+      "What it has saved is among this device's own changes, below.",
+    ]),
+  );
+
 export async function renew() {
-  const { device } = await call("overview", {});
+  const { device, devices } = await call("overview", {});
+  const oldKeys = devices.filter((d) => d.self).map((d) => d.id);
   const [exposed, copied] = [input({ type: "radio", name: "why", required: true }), input({ type: "radio", name: "why" })];
   /** @param {{signal: AbortSignal}} given */
   async function run({ signal }) {
@@ -164,7 +176,9 @@ export async function renew() {
       guarded: true,
       submit: "Make new keys",
       run: ({ passphrase }) =>
-        call("renew", { name: name.value.trim(), passphrase, keepOld, anyway }, { passphrase }).then(() => toast("This device has new keys.")),
+        call("renew", { name: name.value.trim(), passphrase, keepOld, anyway }, { passphrase }).then(() =>
+          keepOld ? toast("This device has new keys.") : tellOfCopy(oldKeys),
+        ),
     });
   }
   const body = [

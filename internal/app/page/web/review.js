@@ -16,7 +16,7 @@ export function reviewView(go) {
   return {
     node: h("div", "sheet stack", h("h1", {}, "Review"), Object.values(parts), last),
     async refresh(o) {
-      const devices = o.devices.map(({ id, name, self, state, renewed }) => ({ id, name, self, state, renewed }));
+      const devices = o.devices.map(({ id, name, self, state, renewed, retirement }) => ({ id, name, self, state, renewed, retirement }));
       keep(
         parts.findings,
         openFindings(o).map((finding) => ({ finding, devices })),

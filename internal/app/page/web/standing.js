@@ -23,9 +23,13 @@ export const isCutOff = (o) => connections(o).length > 0 && connections(o).every
 /** The doubts that bear on every record. One about a held edit or a rival shows on its record, and under Review. @param {Overview} o */
 export const doubts = (o) => (o.doubts ?? []).filter((d) => d.reason !== "held" && d.reason !== "rival");
 
+/** How far this device has got in retiring, if it has asked. @param {Overview} o */
+export const ownRetirement = (o) => o.devices.find((d) => d.self)?.retirement;
+
 /** @param {Overview} o @returns {{tone: import("./dom.js").Tone, text: string}} */
 export function summary(o) {
   if (o.fault) return { tone: "alarm", text: "Cannot save" };
+  if (ownRetirement(o)) return { tone: "warning", text: o.standing === "paired" ? "Waits to retire" : "Retired, not yet erased" };
   if (o.standing !== "paired") return { tone: "alarm", text: "Not paired" };
   if (o.moved) return { tone: "alarm", text: "The vault has moved" };
   if (o.alarms?.length) return { tone: "alarm", text: count(o.alarms.length, "alarm") };
