@@ -31,7 +31,7 @@ An older file changes nothing. Only equal items share a record, and a user name 
 ## Conflicts that 0.8.0 stored
 
 Their shown values may already mix two accounts, since that release went on updating beside an open conflict. The history still has both accounts, so `formerSides` finds them there, and they are listed and chosen as an offer is.
-`conflicts` then lists under "current" the value that choosing it brings back, which `get` does not give until then.
+`conflicts` then lists under "current" the value that choosing it brings back, which pages and git are given at once, and `get` only then.
 
 **Wrong guesses.** Telling an import's updates by their edit failed after `held accept`, which joins edits: it goes by the logical clock now. An undone choice made an update look like the owner's own value.
 

@@ -3,8 +3,10 @@ package records
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"keystead.example/keystead/internal/vault/records/codec"
+	"keystead.example/keystead/internal/vault/site"
 )
 
 // Release 0.8.0 set each of a file's values beside the record's own, and went on updating the other fields while that conflict
@@ -67,7 +69,9 @@ func (r *Merged) beforeUpdates(h Heads, open []Heads, writes Heads) map[string]c
 	}
 	isUpdate := func(w Write) bool {
 		// An import's updates come one tick before its rivals. Its edit says too little, since an acceptance joins several.
-		isBeside := w.Of.src.Edit == first.src.Edit && w.Of.Header().Clock+1 >= first.Header().Clock
+		// A move gives new clocks, and keeps the item's date.
+		at, rivals := w.Of.Header(), first.Header()
+		isBeside := w.Of.src.Edit == first.src.Edit && (first.isMoved() && at.Time == rivals.Time || !first.isMoved() && at.Clock+1 >= rivals.Clock)
 		return w.Of.Imported() && !w.Of.isKept() && (isBeside || NewestFirst(w.Of, first) < 0)
 	}
 	ours := map[string]codec.Cell{}
@@ -142,4 +146,21 @@ func plainCells(cells map[string]codec.Cell) (plain []codec.Cell) {
 		}
 	}
 	return plain
+}
+
+// keepOwnAccount gives a page the name and secrets of the record's own side, where the shown ones may be of two accounts.
+func (l *Login) keepOwnAccount(disputes []Dispute) {
+	for _, d := range disputes {
+		if d.Part != loginPart || d.Sides[0].Cells == nil {
+			continue
+		}
+		l.Sides = nil
+		for _, c := range d.Sides[0].Cells {
+			if name := c.Key[1:]; c.Unset() {
+				delete(l.Fields, name)
+			} else if _, isGiven := l.Fields[name]; isGiven && !site.IsField(name) {
+				l.Fields[name] = strings.Clone(c.Value)
+			}
+		}
+	}
 }

@@ -30,6 +30,7 @@ func (s *State) FirstOf(id codec.ChangeID) codec.ChangeID {
 // outdate finds the outdated and void changes of r's family. It goes only by what snapshots keep, so that a checkpoint changes no result.
 func (s *State) outdate(r *Merged) {
 	s.voidLateReserves(r)
+	s.noteLeftovers(r)
 	var copies []*Change
 	for m := range s.Members(r) {
 		copies = append(copies, m.copies...)

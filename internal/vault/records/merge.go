@@ -169,7 +169,8 @@ type State struct {
 	// aliases lists the changes that answer to an ID besides their own.
 	aliases map[codec.ChangeID][]*Change
 	// void is what Void returns.
-	void map[*Change]bool
+	void      map[*Change]bool
+	leftovers map[codec.Family]bool // see leftovers.go
 	// stubs has the changes that list each stub, and copies all those that repeat another's write.
 	stubs       map[codec.Stub][]*Change
 	copies      []*Change

@@ -106,11 +106,11 @@ func erasedBefore(changes []*records.Change) (ids []codec.ChangeID) {
 	return slices.DeleteFunc(ids, func(id codec.ChangeID) bool { return discarded[id] })
 }
 
-// Sweep drafts the end of the void copies, so that they leave the disks. It waits until final reports all edits of their
+// Sweep drafts the end of the void copies, and of the marks that have outlived their records, so that they leave the disks. It waits until final reports all edits of their
 // records: a purge that a removal can still hold must not be confirmed.
 func Sweep(s *records.State, now int64, random io.Reader, final func(records.Origin) bool) (records.Draft, error) {
 	due := map[uint64][]codec.ChangeID{}
-	for _, c := range s.Void() {
+	for _, c := range append(s.Void(), s.Leftovers()...) {
 		id := c.Header().Record
 		if isFinal(s, c, final) && !spillFrom(s, nil).spills(c) {
 			due[id] = append(due[id], c.ID())

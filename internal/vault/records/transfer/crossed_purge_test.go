@@ -117,3 +117,21 @@ func TestAnUndonePurgeOfAnImportedItemIsNoConflict(t *testing.T) {
 	wantPasswords(d, "one")
 	wantStates(d)
 }
+
+func TestAPurgeThatCrossesAnImportLeavesNoID(t *testing.T) {
+	for _, trashed := range []bool{false, true} {
+		a, b := recordstest.NewDevice(t, 1), recordstest.NewDevice(t, 2)
+		if a.Load(item(10, "first")); trashed {
+			a.Remove("bank")
+		}
+		recordstest.Meet(a, b)
+		a.Load(item(20, "first"))
+		b.Purge("bank")
+		recordstest.Meet(a, b)
+		b.Save(edit.Sweep(b.State, b.Now, b.Random, recordstest.Everything))
+		b.Compact()
+		recordstest.Equal(t, "records", len(b.List(true)), 0)
+		recordstest.Equal(t, "the item's ID is stored", b.Keeps("item-1"), false)
+		recordstest.Equal(t, "left to sweep", len(b.Leftovers()), 0)
+	}
+}

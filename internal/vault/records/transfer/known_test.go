@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/knownbug"
-	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/records/recordstest"
 )
 
@@ -16,19 +15,10 @@ func wrongIf(wrong bool, format string, args ...any) error {
 	return nil
 }
 
-func TestKnownAPurgeThatCrossesAnImportLeavesNoID(t *testing.T) {
-	for _, trashed := range []bool{false, true} {
-		a, b := recordstest.NewDevice(t, 1), recordstest.NewDevice(t, 2)
-		if a.Load(item(10, "first")); trashed {
-			a.Remove("bank")
-		}
-		recordstest.Meet(a, b)
-		a.Load(item(20, "first"))
-		b.Purge("bank")
-		recordstest.Meet(a, b)
-		b.Save(edit.Sweep(b.State, b.Now, b.Random, recordstest.Everything))
-		b.Compact()
-		recordstest.Equal(t, "records", len(b.List(true)), 0)
-		knownbug.Shows(t, "smaller-faults-of-a-second-import", wrongIf(b.Keeps("item-1"), "the item's ID is still stored"))
-	}
+func TestKnownAPurgedRowStaysOut(t *testing.T) {
+	d := recordstest.NewDevice(t, 1)
+	d.Load(row("one"))
+	d.Purge("bank")
+	d.Load(row("one"))
+	knownbug.Shows(t, "a-purged-row-comes-back", wrongIf(len(d.List(true)) > 0, "the purged login is back"))
 }

@@ -9,6 +9,7 @@ import (
 	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/records/recordstest"
 	"keystead.example/keystead/internal/vault/records/transfer"
+	"keystead.example/keystead/internal/vault/site"
 )
 
 type fields = map[string]string
@@ -110,6 +111,9 @@ func TestConflictsOfAnEarlierReleaseAreResolvedByAccount(t *testing.T) {
 				story.store(d)
 				d.Compact()
 				recordstest.Present(t, d.State)
+				own, given := item(10, "one").Fields, d.Logins(recordstest.Must(site.ParsePage("bank.test")))[0].Fields
+				maps.Copy(own, story.ours)
+				recordstest.Equal(t, "given meanwhile", given["username"]+" "+given["password"], own["username"]+" "+own["password"])
 				d.Undo(d.Keep("bank", !imported))
 				d.Keep("bank", imported)
 				d.WantCounts(1, 0, 0)
