@@ -38,13 +38,14 @@ The letter gives the kind: **L** lost data or a false "synced", **S** security, 
 - [Rare failures of the simulator that have no holes](remainders-from-long-sweeps.md)
 - [What fixed bugs have left](remainders-of-fixed-bugs.md)
 - [Small faults that have no test yet](small-faults-with-no-test.md)
-- [Smaller faults of a second import](smaller-faults-of-a-second-import.md)
 - [The ssh-agent cannot read a key in most of OpenSSH's other ciphers](ssh-agent-lacks-some-ciphers.md)
 - [Two tests each failed once on an overloaded machine](two-tests-failed-once-under-load.md)
 - [With fourteen mailboxes and faulty datagrams, a device can pass the idle budget](untraced-chatter-on-fourteen-mailboxes.md)
 - [Scripts in which devices do not settle in time](untraced-scripts-that-do-not-settle.md)
 - [Two rare ends of a recovery fail the simulator's checks](two-rare-ends-of-a-recovery.md)
 - [20,000 devices that return at once on one machine are later than with 0.7.0](a-week-offline-overloads-more-than-before.md)
+- [A purged login comes back with the next CSV file](a-purged-row-comes-back.md)
+- [Three nuisances of git's helper](three-nuisances-of-gits-helper.md)
 
 ## Limits
 
@@ -973,3 +974,11 @@ Each of these has the argument why no program could do better, a second reading 
 - [Five small things that tripped a newcomer](what-tripped-a-newcomer.md)
 - [Word of a removal expired hours after its remover's last sync](word-of-a-removal-expires-though-kept.md)
 - [The mark for a record that only browsers have copied could not be seen](the-hollow-dot-was-invisible.md)
+- [A pattern gave a login to a look-alike domain](a-pattern-gave-a-login-to-a-look-alike.md)
+- [The Public Suffix List was nearly a year old](the-public-suffix-list-was-a-year-old.md)
+- [A second import mixed accounts, and lost logins](a-second-import-mixed-accounts.md)
+- [Two accounts, or a card and a login, at one path became one record](two-accounts-at-one-path-became-one.md)
+- [A new address got a password that had crossed it](a-new-address-got-a-password-that-crossed-it.md)
+- [Imports and exports left parts of logins out, unnamed](files-lost-logins-unnamed.md)
+- [A follower, a move or an undone purge gave a secret to another site or account](a-copied-record-paired-secrets-otherwise.md)
+- [Smaller faults of a second import](smaller-faults-of-a-second-import.md)

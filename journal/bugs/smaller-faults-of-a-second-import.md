@@ -1,17 +1,11 @@
 # Smaller faults of a second import
 
-State: open
+State: fixed
 
-**Found by** models: the last by a test, the others with the real programs. The open one loses no value and gives no wrong one.
+**Found by** models: the first by a test, the others with the real programs.
 
-| How it shows | Cause | Why no small rule ends it |
-|---|---|---|
-| An import that crosses a purge on another device leaves the item's ID and date in the store, but no value, and no record in any list | The purge has not seen that mark, and so does not erase it | It needs a rule in the sweep |
-
-**Test.** `TestKnownAPurgeThatCrossesAnImportLeavesNoID`, in `internal/vault/records/transfer`.
-
-## Settled
-
+- **An import that crossed a purge left the item's ID and date in the store,** in no record that any list had. The purge had not seen that mark. The sweep now purges a record that has nothing but such marks, once all have agreed on them.
+  Test: `TestAPurgeThatCrossesAnImportLeavesNoID`, which had been expected to fail.
 - **After `undo` of a first import and `trash empty`, the same file needed `--with-deleted`.** That the import was undone was noted only in the record. The purge now leaves a keyed digest that says so, beside those that it leaves for other items, and the next import ends it.
   A purge or a delete by the owner still counts. Tests, in `undone_test.go`: the first two failed before the fix.
 - **A login was filled in while a conflict over its "never fill" rule was open.** A file's rule had no say until it was chosen. Now it can withhold a login at once, and still give it to no page.
