@@ -11,9 +11,11 @@ import (
 
 // TakeEdition moves the vault to a later edition of its list, or says why that does not follow.
 func (r *Replica) TakeEdition(list *serverlist.List) error {
+	before := r.editions.Servers()
 	if err := r.editions.Follow(list); err != nil {
 		return err
 	}
+	r.places.NoteEdition(before)
 	r.wanted.TakeStock()
 	r.cfg.Observer.RosterChanged(nil)
 	r.advanced()

@@ -67,6 +67,12 @@ func (e *Series) mayBeOn(p *peers.Peer, i int) bool {
 	return i == stated || i > stated && e.recent(i)
 }
 
+// HasPassedBy reports whether a peer has taken a later edition without knowing of this device. It then keeps up no slot for this one's sake.
+func (el *Editions) HasPassedBy(p *peers.Peer) bool {
+	acts, _ := el.trust.PinnedLists(1)
+	return el.Serial() != 0 && p.Stated.Edition > el.Serial() && p.Stated.Row(el.local.ID) == nil && el.StatedList(p) == acts[0]
+}
+
 // LeftAt returns the time of day at which an edition gave way to the next.
 func (el *Editions) LeftAt(e Edition) int64 { return el.local.Wall - (el.age() - e.Left) }
 

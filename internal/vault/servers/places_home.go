@@ -1,9 +1,12 @@
 package servers
 
 import (
+	"slices"
 	"time"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/serverlist"
+	"keystead.example/keystead/internal/proto/wire"
 )
 
 // Once a vault has moved, only one mailbox at home stays in use. But home is all that a recovery from an old
@@ -37,3 +40,21 @@ func (pl *Places) SetHome(genesis *format.Revision) { pl.secret = addressSecret(
 
 // OweHomeVisit makes a visit due at once.
 func (pl *Places) OweHomeVisit() { pl.state.VisitedHome = 0 }
+
+// NoteEdition follows a new edition. If that drops a mailbox which the list before this one has too, a backup from that
+// list's time will look there. So a visit must leave word of where the vault has gone.
+func (pl *Places) NoteEdition(before *serverlist.List) {
+	if !pl.HasChangedServers() {
+		return
+	}
+	_, lists := pl.trust.PinnedLists(2)
+	had, has := before.InService(), pl.editions.Servers().InService()
+	dropped := func(s wire.Server) bool {
+		_, was := had.Find(wire.Mailbox, s.Key)
+		_, is := has.Find(wire.Mailbox, s.Key)
+		return was && !is
+	}
+	if len(lists) == 2 && slices.ContainsFunc(lists[1].Mailboxes, dropped) {
+		pl.OweHomeVisit()
+	}
+}
