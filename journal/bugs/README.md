@@ -87,6 +87,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [A thief's renames pushed out the notice of his pairing](renames-push-out-a-notice.md)
 - [`sync` succeeded without a left edit, or failed for nothing, as servers changed](sites-that-a-sync-forgot.md)
 - [A remover, or a recovery, did not read every site](a-remover-reads-too-few-sites.md)
+- [A recovery's `sync` succeeded on mailboxes that the vault had left](a-recovery-hears-of-no-later-edition.md)
 - [A keeper that is put back from a backup signs before it has caught up, and a sync could then miss an edit](a-restored-keeper-signs-before-it-has-caught-up.md)
 - [A keeper whose date was ahead dropped a leaving mailbox, and kept a dead server listed](a-keepers-wrong-clock.md)
 - [What a lost device had left is never read once it is removed](a-lost-devices-left-edit-is-never-read.md)
