@@ -1546,3 +1546,17 @@ These await a second reader.
 | The check `false-alarm` | A forgotten removal is a cause also if its signer was recovered from a backup | The backup has forgotten it, as a restored disk has |
 | The command `save` | It replaces all values of the field that `open` showed, those in conflict too | The model knew only of the current one, and called the other lost |
 | `TestLeftEditsOutlastCalmEvents` | `TestNoLeftEditIsLostOrMissed` replaces it, with all events | It drew only events in which no disk is lost |
+
+## Imports and twins
+
+These await a second reader. [Importing a login whole](items-kept-whole.md) has the reasons.
+
+| Test | Change | Why |
+|---|---|---|
+| `TestALaterExportUpdatesAndAnOlderRollsNothingBack`, `TestAnExportSeenInTheTrashStillMakesOthersOlder`, `TestExportsInAnyOrder`, a case of `TestAnyOtherDifferenceIsAConflictInWhichOursStays` | An older file's value must be named, where it had to be a conflict | An older file changes nothing |
+| `TestAFilesPasswordIsFilledNowhereUntilItIsChosen`, `TestOursStaysFirstInAConflictAfterANewSiteWasChosen`, `TestAPatternsPasswordGoesToNoOtherSite`, `wantPasswords` | A file's password is offered to no page, and is chosen with its site, by one ID | A login is chosen whole |
+| `TestAFilesNewSiteTakesNothingFromOurs` | It lost the case in which the owner's new password went to no site | That was the bug |
+| `TestAnImportThatCrossesAnotherCommand` | An offer that crosses a purge lies in the trash, with no question | It has no value in use |
+| `saveAndMeet`, `TestExactlyTheUnseenValuesSurvive`, `TestWhatAFollowerBringsReplacesOnlyWhatItSaw` | Their twins begin with no user name, as those of 0.8.0 did. They expect the same | Two accounts no longer become twins |
+| `TestAnAutofillCopyHasNothingThatARuleLimits` | A pattern must be named, and a card with an address be there | Those omissions were bugs |
+| `TestCSVKeepsAOneTimeAddressAsItIs`, `TestUnknownCSVIsReadByItsNames`, the importer's fixtures | A seventh column, an address with a dot, new warnings, and a record for CXF's second login | The formats' fixes |
