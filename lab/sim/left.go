@@ -33,7 +33,7 @@ type promise struct {
 	until, filesUntil int64
 	// copies has, for each mailbox that took the edit, how often that had lost its data by then.
 	copies map[*server]int
-	// confirmed says that a device has seen all of its peers hold the edit, and so had no more reason to leave it.
+	// confirmed says that the author has seen all of its peers hold the edit, and so had no more reason to leave it.
 	confirmed bool
 	moved     bool // a device has taken it to a new vault
 }
@@ -70,10 +70,12 @@ func (w *world) allPeersHold(d *device, r *model.Revision) bool {
 	return !slices.ContainsFunc(d.Core.Replica.Peers.All(), func(p *replica.Peer) bool { return !w.model.Closure(p.Frontier).Has(r) })
 }
 
-// noteConfirmed follows each step of a device.
+// noteConfirmed follows each step of a device. Only the author empties its slots, so no other's knowledge counts.
 func (w *world) noteConfirmed(d *device) {
 	for _, p := range w.promises {
-		p.confirmed = p.confirmed || d.Disk.Holds.Has(p.Revision) && w.allPeersHold(d, p.Revision)
+		if p.Device == d.Device && !p.confirmed && d.Disk.Holds.Has(p.Revision) {
+			p.confirmed = len(d.Core.Replica.Peers.All()) > 0 && w.allPeersHold(d, p.Revision)
+		}
 	}
 }
 
