@@ -63,3 +63,30 @@ Open kinds are shrunk scripts in `lab/sim/known`. If a change to the generator b
 
 `lab/promises` now requires a removed or restored device's edit if a `sync` had called it left, in mailboxes that stayed honest and whole. A run of seed 1 held all its checks.
 The lab's devices run no `sync`, so `lab/checker` takes 30 s with each mailbox for that word, while a survivor lacks the edit. Its first form also blamed an edit that all had confirmed before two disks went, in a run of 162 devices.
+
+## Fresh seeds
+
+Seeds 10,001 to 11,000, once with `--left-at-end` and once with `--left`. A run counts under its first failure. The later commit has the sweep and the list of sites.
+
+| Runs of 1,000 | 0.8.0 | cc449c92 |
+|---|--:|--:|
+| `--left-at-end`: an edit is lost | 106 | 3 |
+| of those, with no doubt | 97 | 1 |
+| `--left-at-end`: one is lost only after delivery | 10 | 15 |
+| `--left`: a `sync` succeeds without one | 116 | 1 |
+| `--left`: it does so only after delivery | 5 | 7 |
+| Another check fails | 2 | 2 |
+
+Losses after delivery seem to grow because a graver failure no longer comes first; that is a guess. Their rule was narrowed after the run on 0.8.0, and only the seeds of that kind were run again there.
+They count as a limit, but not all are: in some, a peer had confirmed the edit without its attachment, or the reader was recovered from an older backup while a device with the edit still existed.
+
+| Seed at cc449c92 | Check | Story |
+|--:|---|---|
+| 10017 | `left-doubted` | A device is put back to before a removal that only a lost device had |
+| 10236 | `left-lost` | Backup of C. A removes B, leaves an edit, removes the stolen C, syncs and is lost. Recovery from that backup |
+| 10689 | `left-doubted` | C leaves an edit, removes all its peers and syncs. Its disk is then put back. With no peer, it has presumably emptied its slot |
+| 10160 | `left-missed` | `stale-peers-excuse-unread-mailboxes.txt` |
+| 10138 | `size` | 64 kB of state after two editions, a recovery and a pairing again. Its shrunk script passes on 0.8.0 |
+| 10616 | `false-alarm` | `past-cut` after two crossing recoveries from one backup. By reading, the alarm is true and the model lacks its cause |
+
+Only 10160 has a script in `lab/sim/known`. Outside those seeds, seed 3153 failed `hand-over` at 87778f4f, as seed 10369 does on 0.8.0. Neither is traced.
