@@ -53,6 +53,7 @@ const (
 	DoubtJoining         = DoubtReason(status.Joining)         // it has yet to receive the whole vault
 	DoubtRestored        = DoubtReason(status.Restored)        // it is an older copy, and has not caught up
 	DoubtRestoredSponsor = DoubtReason(status.RestoredSponsor) // all that it has came from such a copy
+	DoubtOwnSlots        = DoubtReason(status.OwnSlots)        // it was such a copy, and has yet to read what it had left in mailboxes; Acknowledge with the reason gives that up
 	DoubtHeld            = DoubtReason(status.Held)            // a held value may be newer
 	DoubtPastCut         = DoubtReason(status.PastCut)         // edits apply that Device may have made after its removal
 	DoubtRotted          = DoubtReason(status.Rotted)          // the records need data that has rotted on the disk

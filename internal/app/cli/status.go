@@ -47,7 +47,7 @@ func (a *app) statusCmd() *cobra.Command {
 		case check:
 			// While edits are missing, a peer's word cannot be checked, so that even its own edits count as local-only.
 			missing := slices.ContainsFunc(status.Doubts, func(d keystead.Doubt) bool {
-				return d.Reason != keystead.DoubtUnvouched && d.Reason != keystead.DoubtUnswept // Neither keeps a peer's word from being checked.
+				return d.Reason != keystead.DoubtUnvouched && d.Reason != keystead.DoubtUnswept && d.Reason != keystead.DoubtOwnSlots // None keeps a peer's word from being checked.
 			})
 			if missing && status.LocalOnly == status.Unchecked {
 				return describe.Unshown(status)

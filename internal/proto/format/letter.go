@@ -67,6 +67,11 @@ type Letter struct {
 	Outsiders *Outsiders `cbor:"60,keyasint,omitempty"`
 	// Swept is the sender's word on the slots of removed devices.
 	Swept *Swept `cbor:"87,keyasint,omitempty"`
+	// SlotsUnread says that the sender has not read its own slots since it started. If its disk has been put back,
+	// they may have edits that its statement lacks, under a lower counter.
+	SlotsUnread bool `cbor:"95,keyasint,omitempty"`
+	// SlotsOwed says that it knows of such a restore, and has yet to read them.
+	SlotsOwed bool `cbor:"96,keyasint,omitempty"`
 	// Muster says whether the sender is waiting for its peers after an outage.
 	Muster MusterStage `cbor:"62,keyasint,omitempty"`
 }

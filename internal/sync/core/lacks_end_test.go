@@ -25,12 +25,13 @@ func TestARenewalEndsTheDoubtOfATwinThatIsAhead(t *testing.T) {
 		t.Fatalf("it lacks %+v", d[0].Lacks())
 	}
 	r.ok(d[0].Replica.RenewAnyway(crypt.NewDevice(rand.Reader, "renewed"), crypt.Wrapped{}, false))
-	if d[0].flush(); !slices.Equal(d[0].Lacks(), []status.Lack{{Reason: status.Lost}}) {
+	if d[0].flush(); !slices.Equal(d[0].Lacks(), []status.Lack{{Reason: status.OwnSlots}, {Reason: status.Lost}}) {
 		t.Errorf("renewed, it lacks %+v", d[0].Lacks())
 	}
 	for _, f := range d[0].Replica.Findings.Newest() {
 		r.ok(d[0].Replica.Acknowledge(f.ID))
 	}
+	r.ok(d[0].Replica.Acknowledge(string(status.OwnSlots))) // No mailbox answers it.
 	if d[0].flush(); len(d[0].Lacks()) > 0 {
 		t.Errorf("on the owner's word, it lacks %+v", d[0].Lacks())
 	}

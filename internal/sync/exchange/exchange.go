@@ -35,6 +35,8 @@ type Exchange struct {
 	replica *replica.Replica
 	// Muster goes into those for live paths.
 	Muster format.MusterStage
+	// ReadOwnSlots says that this process has read enough of the device's own slots. Until then its letters say that it has not.
+	ReadOwnSlots bool
 
 	rand   io.Reader
 	serial uint64
@@ -111,6 +113,7 @@ func (x *Exchange) Letter(purpose format.Purpose) *format.Letter {
 		x.replica.Offers.ListActs(letter)
 	}
 	letter.Lacks, letter.Handovers = x.replica.Offers.Lacks(x.serial), x.replica.Editions.Handovers()
+	letter.SlotsUnread, letter.SlotsOwed = !x.ReadOwnSlots, x.replica.Places.OwesOwnSlots()
 	letter.Outsiders, letter.Swept = x.replica.Strangers.Outsiders(), x.replica.Places.Word()
 	return letter
 }

@@ -45,6 +45,7 @@ func (ls *Listener) Observe(m *mail.Mail, s *format.SignedStatement) {
 	ls.contact.noteOvertaken(p, p.Stated)
 	otherGaps := !sameGaps(p.Stated, s)
 	ls.editions.NoteStated(p)
+	p.NoteSureness(s == m.Stated && !m.SlotsUnread && !m.SlotsOwed, s == m.Stated && m.SlotsOwed)
 	p.SetStated(s, frontier, incomplete)
 	ls.peers.NoteArrival(p)
 	if otherGaps {

@@ -79,3 +79,13 @@ func (v *Versions) SetWrote(version uint8)         { v.Wrote = version }
 func (v *Versions) SetWroteBody(version uint8)     { v.WroteBody = version }
 func (v *Versions) SetOldEdits(n int)              { v.OldEdits = n }
 func (v *Versions) SetOldActs(pos uint64)          { v.OldActs = pos }
+
+// NoteSureness comes before a statement is taken. sure says that the peer had read its own slots when it sent that.
+// owed says that it knew of a restore.
+func (p *Peer) NoteSureness(sure, owed bool) {
+	if p.OwesSlots = owed; sure {
+		p.UnsureFrom = 0
+	} else if p.UnsureFrom == 0 {
+		p.UnsureFrom = p.Stated.Counter + 1
+	}
+}

@@ -71,6 +71,7 @@ type Peer struct {
 	Apart      bool // its last statement diverged from this device's history
 	Refills    bool // it had heard from this restored device before a copy overtook it
 	Incomplete bool // its statement leaves out rows that cannot be filled in yet
+	OwesSlots  bool // it has been restored, and has yet to read what it had left in mailboxes
 	FalseEcho  bool // it has echoed a statement that this device's key never made
 }
 
@@ -104,6 +105,15 @@ type Comparison struct {
 // KnownBeforeRestore reports whether this device knew a restored peer before that: it has seen it go back, or deposit
 // without the mark. Any other unmarked statement proves less, since a restored disk may pair a device before it notices.
 func (p *Peer) KnownBeforeRestore() bool { return p.TwinAt != 0 || p.Deposited }
+
+// AnswersFor returns the counter up to which the peer's deposits have nothing that its latest statement lacks. A disk that is
+// put back unnoticed counts past deposits that it has forgotten.
+func (p *Peer) AnswersFor() uint64 {
+	if p.UnsureFrom != 0 {
+		return p.UnsureFrom - 1
+	}
+	return p.Stated.Counter
+}
 
 type Kept struct {
 	// Release is the program that it last said it runs.
@@ -173,6 +183,8 @@ type Kept struct {
 	Deposited bool `cbor:"300,keyasint,omitempty"`
 	// Outsiders is as in its latest letter.
 	Outsiders format.Outsiders `cbor:"370,keyasint,omitzero"`
+	// UnsureFrom is zero unless it had not read its own slots when it made its latest statements. It is then a counter no higher than the first of those.
+	UnsureFrom uint64 `cbor:"911,keyasint,omitempty"`
 	// Short stands in for Statement on disk.
 	Short []byte `cbor:"32,keyasint,omitempty"`
 }

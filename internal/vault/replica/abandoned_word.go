@@ -61,6 +61,8 @@ func (r *Replica) giveUp(reason status.Reason) bool {
 	switch reason {
 	case status.Unswept:
 		r.places.GiveUpSweep()
+	case status.OwnSlots:
+		r.places.GiveUpOwnSlots()
 	case status.Sealed:
 		r.places.GiveUpSealed()
 		r.announceSwept()

@@ -151,6 +151,9 @@ func (pl *Places) GiveUpSweep() {
 			a.GivenUp, a.Read = true, true
 		}
 	}
+	if a := pl.sweep(); a != nil {
+		pl.noteOwnSweep(a)
+	}
 	pl.local.Tx.Mark(txn.State)
 }
 

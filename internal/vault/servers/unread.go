@@ -51,3 +51,6 @@ func (dp *Unread) Sweep() Sweep {
 	pl := dp.places
 	return Sweep{Unswept: pl.IsUnswept(), Missed: pl.HasMissedSweep(), Sealed: pl.SealedWriters(), Bound: pl.found().Bound}
 }
+
+// OwnSlots is Places.OwnSlotsUnread.
+func (dp *Unread) OwnSlots() (unread, missed bool) { return dp.places.OwnSlotsUnread() }

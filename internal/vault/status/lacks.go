@@ -30,6 +30,7 @@ const (
 	Joining         Reason = "joining"
 	Restored        Reason = "restored"
 	RestoredSponsor Reason = "restored-sponsor"
+	OwnSlots        Reason = "own-slots"
 	Held            Reason = "held"
 	Rival           Reason = "rival"
 	PastCut         Reason = "past-cut"
@@ -67,7 +68,7 @@ const (
 // Scope is OfVault for a reason that only a later release knows.
 func (r Reason) Scope() Scope {
 	switch r {
-	case Moved, Unpaired, Joining, Restored, RestoredSponsor, Held, Rival, PastCut, Rotted:
+	case Moved, Unpaired, Joining, Restored, RestoredSponsor, OwnSlots, Held, Rival, PastCut, Rotted:
 		return OfValue
 	case Attachments:
 		return OfFiles
@@ -100,6 +101,8 @@ func (rp *Reporter) Lacks() (all []Lack) {
 	add(joining, Lack{Reason: Joining})
 	add(restored, Lack{Reason: Restored})
 	add(!restored && rp.rollback.KnowsOnlyRestoredSponsor(), Lack{Reason: RestoredSponsor})
+	slotsUnread, slotsMissed := rp.unread.OwnSlots()
+	add(paired && !restored && slotsUnread, Lack{Reason: OwnSlots, Final: slotsMissed})
 	count(Held, rp.heldNow())
 	for _, f := range rp.findings.That(findings.IsPastCut) {
 		add(!f.Acknowledged, Lack{Reason: PastCut, Device: f.Devices[0]})
