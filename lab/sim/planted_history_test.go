@@ -58,7 +58,7 @@ var plantedInHistory = []bug{
 	{"cut reaches under an agreed checkpoint", "vault/checkpoint/agreement.go", "return k.Agreed && k.Verdict != Refuted", "return false"},
 	{"agreed checkpoint waits for its keep", "vault/checkpoint/applies.go", "cs.withAgreed(m.ID, tips)", "tips"},
 	{"erased what no peer has", "vault/erase/erase.go", "len(er.peers.All()) == 0 || !er.acks.AloneUnder(k)", "true"},
-	{"a stop counts in full", "vault/timeline/timeline.go", "min(tl.local.Since(tl.state.AgedAt), local.Day).Milliseconds()", "tl.local.Since(tl.state.AgedAt).Milliseconds()"},
+	{"a stop counts in full", "vault/timeline/timeline.go", "min(tl.local.Since(tl.countedUntil()), local.Day).Milliseconds()", "tl.local.Since(tl.countedUntil()).Milliseconds()"},
 
 	// Cuts.
 	{"cut without links", "vault/removal/cutproof.go", "if len(proof.Links) > 0 {", "if false {"},
