@@ -10,4 +10,4 @@ State: fixed
 
 **Fix.** A vault that its storage has closed is opened again every 5 s, and comes back locked. `keeper.js` restarts a worker that has ended, and `opener.js` starts the keeper whenever it starts itself.
 
-**Test.** `outlastAFullDisk` in `TestTheWebApp`. Switching off and on was checked only by the script that first showed it.
+**Test.** `outlastAFullDisk` in `TestTheWebApp`, and `startWithNoEvent` in `TestTheExtension`.

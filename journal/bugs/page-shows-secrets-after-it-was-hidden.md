@@ -10,4 +10,4 @@ State: fixed
 
 **Fix.** `concealing.js` covers each when the page goes out of sight, and empties the unlock screen. The paper key comes back at a tap, since the vault is not yet made and the words are shown only once.
 
-**Test.** `coverWhenHidden` in `TestTheWebApp`. The paper key has none.
+**Test.** `coverWhenHidden` in `TestTheWebApp`, and for the paper key the page's own story of making a vault.

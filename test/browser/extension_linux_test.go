@@ -68,7 +68,7 @@ func TestTheExtension(t *testing.T) {
 		for _, step := range []func(){
 			s.findFields, s.fillALogin, s.fillACode, s.giveStrangersNothing, s.coverTheChooser, s.saveANewLogin, s.signInInTwoSteps, s.changeAPassword,
 			s.keepWhatWasTyped, s.changeAnotherAccount, s.keepWhatFormsSend, s.fillTheTappedField, s.outlastAFlood, s.outlastTheWorker, s.warnOfOlderPasswords,
-			s.carryAFile, s.lockOutOfSight, s.stopTheBackground, s.unlockByFingerprint, s.surviveACrash,
+			s.carryAFile, s.lockOutOfSight, s.fillInABlankWindow, s.stopTheBackground, s.startWithNoEvent, s.unlockByFingerprint, s.surviveACrash,
 		} {
 			step()
 		}

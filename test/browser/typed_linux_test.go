@@ -113,6 +113,7 @@ func (s *surfer) play(name string, t trial) (site string) {
 				s.openChooser(field)
 			}
 			s.b.Enter("/chooser.html")
+			s.holds(`document.querySelector(".spread .badge")`) // It is drawn last, and until then the buttons move.
 			s.leaveChooserBy(choice)
 		} else if text, ok := strings.CutPrefix(step, "?"); ok {
 			s.sees(text)

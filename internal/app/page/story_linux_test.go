@@ -104,6 +104,10 @@ func (s *story) makeAVault() {
 	s.click("Continue")
 	s.paperKey = s.read(".paper-key")
 	s.look("paper-key")
+	s.holds(`(Object.defineProperty(document, "hidden", { value: true, configurable: true }), document.dispatchEvent(new Event("visibilitychange")), delete document.hidden)`)
+	s.holds(`!document.querySelector(".paper-key li")`)
+	s.click("Show the words")
+	s.holds(`!!document.querySelector(".paper-key li")`)
 	s.click("I have written")
 	for i := range 3 {
 		var n int

@@ -181,14 +181,15 @@ func (d *Device) release(now page.Event) {
 	}
 }
 
-// yield lets another tab have the vault.
-func (d *Device) yield(none ops.None, _ io.Reader) (ops.None, error) {
-	if d.holding.TryLock() { // A pairing keeps it.
-		defer d.holding.Unlock()
-		d.release(page.Event{Phase: "stopped", Problem: errYielded.Error()})
-		d.reopenAfter(errYielded)
+// yield lets another tab have the vault, unless a pairing needs it here.
+func (d *Device) yield(ops.None, io.Reader) (kept bool, _ error) {
+	if !d.holding.TryLock() {
+		return true, nil
 	}
-	return none, nil
+	defer d.holding.Unlock()
+	d.release(page.Event{Phase: "stopped", Problem: errYielded.Error()})
+	d.reopenAfter(errYielded)
+	return false, nil
 }
 
 // Become implements page.Host. It goes on with the vault that the work returns, which saves hashing the passphrase again.

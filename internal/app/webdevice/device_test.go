@@ -110,6 +110,11 @@ func TestASecondTabGetsTheVaultOnlyOnceTheFirstHasYielded(t *testing.T) {
 		first.gives("", "unlock", passphrase)
 		second := openTab(t, o)
 		second.is("stopped", "is open in another tab")
+		first.holding.Lock() // as during a pairing
+		if kept := first.gives("", "yield", "{}"); kept != "true" {
+			t.Errorf("a tab that keeps the vault says %s, so the other would break its lock", kept)
+		}
+		first.holding.Unlock()
 		first.gives("", "yield", "{}")
 		first.is("stopped", "has been opened in another tab")
 		first.gives("closed", "browse", "{}")

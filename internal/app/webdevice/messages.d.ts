@@ -14,7 +14,7 @@ type FromWorker =
 interface Actions {
   wake: [{ persistent: boolean }, Record<string, never>];
   scan: [number, string];
-  yield: [Record<string, never>, Record<string, never>];
+  yield: [Record<string, never>, boolean];
   "unlock-by-key": [string, Record<string, never>];
   "new-unlock-key": [Record<string, never>, string];
   "remove-unlock-key": [Record<string, never>, Record<string, never>];
