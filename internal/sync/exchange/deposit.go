@@ -256,6 +256,7 @@ func (b *Mailbox) CheckIn(w Write) *wire.CheckIn {
 		}
 	}
 	b.keepInherited(request, letter)
+	b.keepConfirmed(w, request, letter, s)
 	b.giveUp(request)
 	b.brought = request.Upload
 	if letter.Offer != nil {

@@ -42,7 +42,7 @@ func (b *Mailbox) sealHead(letter *format.Letter, more []*format.Revision, count
 // is put back may know none of them. So a head with parts is also for the paper key, which every copy of the folder knows.
 func (x *Exchange) readersOfHead(letter *format.Letter) []format.PublicKey {
 	keys := lists.Map(x.replica.Peers.All(), func(p *replica.Peer) format.PublicKey { return p.LinkDH })
-	if len(keys) > 0 && len(letter.Offer) > 0 {
+	if len(letter.Offer) > 0 {
 		keys = append(keys, x.replica.Roster().Paper.LinkDH)
 	}
 	return keys

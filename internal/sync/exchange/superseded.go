@@ -27,17 +27,19 @@ type ownHead struct {
 	offered            []leftPart
 	wantsHead, sawHead bool
 	askedFor           *wire.Slot // the one that came for that reason alone
+	// knownUpTo is ownPosition as of the last request. Its answer's receipt would make any slot look like this device's own work.
+	knownUpTo uint64
 }
 
-// MustSeeHead reports whether a write would drop parts that this connection knows nothing of, and not bring all that may
-// supersede them. The next read then asks for this device's own head.
+// MustSeeHead reports whether a write would drop parts that this connection knows nothing of. The next read then asks for this device's own head.
 func (b *Mailbox) MustSeeHead(w Write) bool {
-	bringsAll := b.x.replica.Self().Paired() && len(b.absent(w)) == 0
-	if b.sawHead || bringsAll && !w.Plan.HasSupplier() {
+	if b.sawHead {
 		return false
 	}
 	unknown := maps.Clone(b.held)
-	maps.DeleteFunc(unknown, func(id wire.PartID, _ int) bool { return bringsAll && !b.outlastsSupplier(id, w.Plan) })
+	for _, m := range b.dismissed() {
+		delete(unknown, b.replyID(m.LinkDH))
+	}
 	for _, p := range w.Plan.Parts {
 		delete(unknown, b.partID(p))
 	}
@@ -193,14 +195,14 @@ func (b *Mailbox) offerUnder(key crypt.Secret, item format.Item, letter *format.
 	}
 }
 
-// itemOf returns the line of a kept part in the offer that goes with a statement. That of a device which is not paired
-// may not name the part's revisions, so its pages are marked like parked ones.
+// itemOf returns the line of a kept part in the offer that goes with a statement. That of a device which is not paired,
+// or knows no peer, may not name the part's revisions, so its pages are marked like parked ones.
 func (b *Mailbox) itemOf(o *leftPart, s *format.SignedStatement) format.Item {
 	item := o.Item
 	if o.Kind != format.RevisionsItem {
 		return item
 	}
-	if item.Last = nil; o.tops == nil || !b.x.replica.Self().Paired() {
+	if item.Last = nil; o.tops == nil || !b.x.replica.Self().Paired() || len(b.x.replica.Peers.All()) == 0 {
 		item.Last = parkedMark
 		return item
 	}
