@@ -104,7 +104,7 @@ func (lw *Meeting) chainPageFor(m *mail.Mail, bare bool) []byte {
 // ChainPages returns what must go ahead of letters to readers that cannot ask, if those have no room for it.
 func (lw *Meeting) ChainPages(readers []*peers.Peer) []*format.Letter {
 	confirmed := func(a *format.Revision) bool {
-		return !slices.ContainsFunc(readers, func(p *peers.Peer) bool { return p.Stranger || !lw.peers.Confirmed(p, a) })
+		return !slices.ContainsFunc(readers, func(p *peers.Peer) bool { return p.MayLackUs() || !lw.peers.Confirmed(p, a) })
 	}
 	return lw.chainPagesPast(chainLimit, confirmed, format.MaxMembers, false)
 }

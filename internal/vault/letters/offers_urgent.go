@@ -19,7 +19,7 @@ func (of *Offers) UrgentActs(readers []*peers.Peer) []*format.Revision {
 func (of *Offers) urgentActs(readers []*peers.Peer, chainRoom, room int) []*format.Revision {
 	chosen := map[*format.Revision]bool{}
 	known := func(a *format.Revision) bool {
-		return chosen[a] || !slices.ContainsFunc(readers, func(p *peers.Peer) bool { return p.Stranger || !of.seemsToHave(p, a) })
+		return chosen[a] || !slices.ContainsFunc(readers, func(p *peers.Peer) bool { return p.MayLackUs() || !of.seemsToHave(p, a) })
 	}
 	var acts []*trust.Act
 	choose := func(more []*format.Revision) {
@@ -32,7 +32,7 @@ func (of *Offers) urgentActs(readers []*peers.Peer, chainRoom, room int) []*form
 		chainRoom -= trust.ActSize(a)
 	}
 	choose(rolls)
-	if slices.ContainsFunc(readers, func(p *peers.Peer) bool { return p.Stranger || p.Stated.Row(of.local.ID) == nil }) {
+	if slices.ContainsFunc(readers, func(p *peers.Peer) bool { return p.MayLackUs() || p.Stated.Row(of.local.ID) == nil }) {
 		chain, _ := of.trust.ChainEnd(of.trust.Self(), known, chainRoom)
 		choose(chain)
 	}

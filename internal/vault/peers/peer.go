@@ -106,6 +106,12 @@ type Comparison struct {
 // without the mark. Any other unmarked statement proves less, since a restored disk may pair a device before it notices.
 func (p *Peer) KnownBeforeRestore() bool { return p.TwinAt != 0 || p.Deposited }
 
+// MayLackUs reports whether the peer must be shown this device's admission, whatever it has once confirmed. A restored one that has
+// forgotten this device shows that only once, by a head for others, so the sign must outlast the process that met it.
+func (p *Peer) MayLackUs() bool {
+	return p.Stranger || p.Forgetful > p.Stated.Counter && p.Echoed < p.ForgetfulAt
+}
+
 // AnswersFor returns the counter up to which the peer's deposits have nothing that its latest statement lacks. A disk that is
 // put back unnoticed counts past deposits that it has forgotten.
 func (p *Peer) AnswersFor() uint64 {
