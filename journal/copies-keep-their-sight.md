@@ -25,4 +25,4 @@ A move leaves the note out where one device wrote the record and left no conflic
 
 **Wrong guess.** The note alone does not tell edits that crossed from a history that had been purged before the copy. So a move and an undone purge still list the crossed pairs themselves.
 
-**What remains.** Where one side's password is set apart as another site's, the name that was saved with it stays, beside the other side's password: 1 of those 1,000 undone purges. Records that 0.8.0 moved have no note.
+**What remains.** Where one side's password is set apart as another site's, the name that was saved with it stays, beside the other side's password: 1 of those 1,000 undone purges. In 1 of 4,000 histories with a follower, two one-time codes of one site that were in conflict went with the other name. Records that 0.8.0 moved have no note.

@@ -49,6 +49,10 @@ A new address on one device and a new password on another both apply, and stored
 A move and a purge of the history write down the pairs that had crossed. Without that note, 2 of 150 histories lost the question in a move. Refusing the purge was tried first, and stopped owners whose twins had merged long ago.
 A user name that crosses a password is not asked about: both were saved for one site.
 
+An undo at first counted as saving the pair, in 4 of 1,000 histories with edits apart. To judge only the write that it puts back then missed an undo that itself crossed an address. Both count now.
+
+With 1,000 seeds for each of its five kinds, the test now fails in one history: seed 191 of "edits apart". There the owner settles a conflict of passwords while the record shows a pattern from the other device, and that choice ends the question. On 0.8.0, 65 of its usual 400 histories fail.
+
 ## Twins
 
 | Option | Result |

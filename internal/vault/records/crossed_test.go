@@ -74,3 +74,9 @@ func TestOnePathIsOneRecordOnlyForOneUserAndKind(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUndoDoesNotAnswerForACrossedAddress(t *testing.T) {
+	a, _ := saveAndMeet(t, []string{"a url=x.test password=old", "meet", "a password=new", "b url2=y.test"})
+	a.Undo(a.Set("login", "password", "newer"))
+	recordstest.Equal(t, "crossed", a.CrossedAddresses(a.Lookup("login")), []string{"url2"})
+}
