@@ -60,6 +60,7 @@ The figures in this table are from two trials by models before the work began, o
 - **A head shows its writer's admission.** It does only until its readers have confirmed that. So after a recovery from a backup, the commonest lost phone is a writer of which nothing is known but a link key. Its edits are now held unsigned, since any lost device could have signed what it liked.
 - **The history remembers a copy.** A sole device erases it at once. The recovery's own sweep then found the edit again, under a key that it lacked, and asked for the paper key without end. A sweep now passes on what it has taken.
 - **A device that the paper key has admitted is sound.** After two recoveries from one backup it is the lost one. That was 5 of 1,000 seeds.
+- **A word should stop at the counter that was read.** A lost phone that is still in use writes again. No older device reads that, so the next newcomer had `sealed`, and its first remedy did nothing, in 8 of 12 seeds. A finished sweep's word on a removed writer now covers all its counters. A suspended one's does not, since nothing may have told it.
 - **An earlier key can stay for the week.** Not that of a backup's writer which stays paired: a thief of the new device could read its letters. An existing test caught that.
 
 ## What it costs

@@ -14,15 +14,15 @@ type Swept struct {
 type SweptWriter struct {
 	_   struct{} `cbor:",toarray"`
 	Key Digest
-	// Counter is GivenUp if the owner has given up all of them.
+	// Counter is AllCounters if no deposit of its need be read any more.
 	Counter uint64
 	// Day is when that was first said, in days since 1970, so that passing the word on does not prolong it.
 	Day uint32
 }
 
 const (
-	// GivenUp is above every counter.
-	GivenUp = MaxCount + 1
+	// AllCounters is above every counter.
+	AllCounters = MaxCount + 1
 	// CounterEra is more counters than years of use take. A restored device leaps into another.
 	CounterEra = 1 << 26
 	// MaxSwept bounds Swept.Writers.

@@ -160,7 +160,7 @@ func (pl *Places) GiveUpSweep() {
 // GiveUpSealed is his word that he does without the copies, and without what a bound has left out.
 func (pl *Places) GiveUpSealed() {
 	for _, s := range pl.Sealed() {
-		pl.NoteHeard(s.Writer, format.GivenUp)
+		pl.NoteHeard(s.Writer, format.AllCounters)
 	}
 	if a := pl.sweep(); a != nil { // Or the mailboxes that it has yet to read would raise the doubt again.
 		a.NoCopies = true

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -41,7 +42,7 @@ func (pl *Places) AnnounceWord(counter uint64) {
 // A counter of 0 is that of an unknown writer's deposit, which cannot be told.
 func covers(word format.SweptWriter, key format.Digest, counter uint64) bool {
 	sameLife := counter/format.CounterEra == word.Counter/format.CounterEra
-	return word.Key == key && (counter == 0 || word.Counter == format.GivenUp || counter <= word.Counter && sameLife)
+	return word.Key == key && (counter == 0 || word.Counter == format.AllCounters || counter <= word.Counter && sameLife)
 }
 
 func anyCovers(words []format.SweptWriter, key format.Digest, counter uint64) bool {
@@ -91,6 +92,12 @@ func (pl *Places) isOver(word format.SweptWriter) bool {
 		}
 	}
 	return pl.pairedWriters[word.Key]
+}
+
+func (pl *Places) isRemoved(writer format.Digest) bool {
+	return slices.ContainsFunc(pl.trust.Roster().Members, func(m *membership.Member) bool {
+		return m.Standing() == membership.Removed && format.NameOfWriter(m.LinkDH) == writer
+	})
 }
 
 // NoteOpened follows the last page of a swept deposit.
@@ -172,7 +179,11 @@ func (pl *Places) SettleWord(handedOver bool) (news bool) {
 		for _, o := range f.Opened {
 			// The copy of an unknown writer's slot may be of a later deposit.
 			copied := slices.ContainsFunc(f.Copies, func(s *Sealed) bool { return s.Counter == 0 && format.NameOfWriter(s.Writer) == o.Key })
-			o.Day = pl.today()
+			// A removed writer now finds word of that in the mailboxes, so nothing that it leaves later is promised.
+			// This device will not read it, and a newcomer must not wait for that.
+			if o.Day = pl.today(); a != nil && len(f.Copies) == 0 && pl.isRemoved(o.Key) {
+				o.Counter = format.AllCounters
+			}
 			news = !copied && !pl.isOver(o) && pl.hear(o) || news
 		}
 		f.Opened = nil
