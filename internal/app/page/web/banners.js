@@ -1,8 +1,9 @@
 // What the owner must see in every section.
 
 import { forTerminal } from "./advice.js";
-import { button } from "./controls.js";
-import { h, note, row } from "./dom.js";
+import { call } from "./api.js";
+import { ask, button } from "./controls.js";
+import { h, note, p, row } from "./dom.js";
 import { needsBackup } from "./download.js";
 import { retire, stay } from "./leaving.js";
 import { pairAgain } from "./membership.js";
@@ -10,7 +11,7 @@ import { doubts, ownRetirement } from "./standing.js";
 import { syncNow } from "./sync.js";
 import { sentence } from "./words.js";
 
-/** @typedef {"sync" | "join" | "review" | "retire" | "stay"} Step */
+/** @typedef {"sync" | "join" | "review" | "retire" | "stay" | "unswept" | "sealed"} Step */
 /** @typedef {{tone: import("./dom.js").Tone, text: string, steps?: Step[], advice?: string[]}} Banner */
 
 const bySyncing = "Switch on another of your devices, and sync. If it is gone for good, remove it under Devices.";
@@ -28,6 +29,8 @@ const cures = {
   attachments: ["Sync while a device that has them is online. If none is left, remove the attachment from its record.", "sync"],
   "newer-format": ["Update Keystead here. If the device that wrote them is not in your hands, remove it under Devices.", "sync"],
   "no-key": ["Unlock another of your devices, and sync.", "sync"],
+  unswept: ["Sync when you are online.", "unswept"],
+  sealed: ["Switch on an older device of yours, and sync. If none is left, the paper key can open it.", "sealed"],
   unpaired: ["Devices says who removed it.", "join"],
   moved: ["To follow, pair it with a device that has moved.", "join"],
   unapproved: ["", "review"],
@@ -42,7 +45,12 @@ const cures = {
 function ofDoubts(all) {
   const known = all.map((d) => cures[d.reason] ?? /** @type {const} */ ([bySyncing, "sync"]));
   const text = [...new Set([...all.map((d) => sentence(d.what)), ...known.map(([how]) => how)])].join(" ").trim();
-  return { tone: "warning", text, steps: [...new Set(known.map(([, step]) => step))], advice: all.map((d) => sentence(d.next)) };
+  return {
+    tone: "warning",
+    text,
+    steps: [...new Set(known.flatMap(([, step]) => (step === "unswept" || step === "sealed" ? /** @type {Step[]} */ (["sync", step]) : [step])))],
+    advice: all.map((d) => sentence(d.next)),
+  };
 }
 
 /** A device that has asked to retire is erased only while Retire is waiting. @param {Overview} o @returns {Banner} */
@@ -71,6 +79,12 @@ export function banners(o, inReview) {
   return all.filter(({ text }) => text).map((b) => ({ ...b, steps: b.steps?.filter((step) => !inReview || step !== "review") }));
 }
 
+/** Only the owner can end such a doubt if no device or mailbox will. @param {"unswept" | "sealed"} reason */
+function givingUp(reason) {
+  const body = p("Any last changes of the removed device are then lost, unless another device has them.");
+  return button("Do without", () => ask("Do without what it left?", { body, submit: "Do without", run: () => call("acknowledge", reason) }));
+}
+
 /** @param {Banner} banner @param {(to: "Review") => void} go */
 export function drawBanner({ tone, text, steps = [], advice }, go) {
   const buttons = {
@@ -78,6 +92,8 @@ export function drawBanner({ tone, text, steps = [], advice }, go) {
     join: pairAgain,
     retire: () => button("Finish retiring", retire),
     stay: () => button("Stay after all", stay),
+    unswept: () => givingUp("unswept"),
+    sealed: () => givingUp("sealed"),
     review: () => button("See what to do", () => go("Review")),
   };
   return note(tone, h("div", {}, text, advice && forTerminal(advice)), steps.length > 0 && row(steps.map((step) => buttons[step]())));
