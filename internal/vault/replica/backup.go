@@ -24,7 +24,11 @@ func (r *Replica) dumpWithout(d recovery.Scanner, omit [][]byte) SignedDump {
 	self, link, now := r.self, r.link, r.local.Wall
 	if self.Link != (crypt.Secret{}) {
 		var err error
-		if d, err = recovery.WithOpeningKey(d, link.OpeningKey(), r.trust.Roster().Paper.Identity, r.cfg.Seal); err != nil {
+		paper := r.trust.Roster().Paper.Identity
+		if d, err = recovery.WithOpeningKey(d, link.OpeningKey(), paper, r.cfg.Seal); err == nil {
+			d, err = recovery.WithEarlierKeys(d, r.envelopes.EarlierKeys(), paper, r.cfg.Seal)
+		}
+		if err != nil {
 			return func(func(kv.Write) error) error { return err }
 		}
 	}

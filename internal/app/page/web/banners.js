@@ -82,7 +82,7 @@ export function banners(o, inReview) {
 /** Only the owner can end such a doubt if no device or mailbox will. @param {"unswept" | "sealed"} reason */
 function givingUp(reason) {
   const body = p("Any last changes of the removed device are then lost, unless another device has them.");
-  return button("Do without", () => ask("Do without what it left?", { body, submit: "Do without", run: () => call("acknowledge", reason) }));
+  return button("Do without", () => ask("Do without what it left?", { body, submit: "Give it up", run: () => call("acknowledge", reason) }));
 }
 
 /** @param {Banner} banner @param {(to: "Review") => void} go */
