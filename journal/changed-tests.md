@@ -1530,6 +1530,7 @@ These await a second reader.
 | `TestJudge`, "a stale peer on a dead list" | The place is marked as one that the vault has left. Unmarked, the sync must fail | The same |
 | Four tests of lapsed offers in `test/own_servers_test.go` | They first make the offer again, as a thief could, and then check all that they did | [The owner's own offer no longer lapses](bugs/a-renewed-home-server-strands-its-devices.md) |
 | `syncWhileTheServersAreDown`, of the page | After the bundle it must say "No server answers", where it had to be green | [No all-clear while every server is down](bugs/sites-that-a-sync-forgot.md) |
+| `TestAPeerOnAListOutOfReachFailsSyncUntilItIsStale`, now `...UntilItIsGivenUp` | After four days the sync must fail, and succeed only once the warning is acknowledged | It had required a success without an edit that was left four days before |
 | `TestAPeerIsFoundAtAnyRankThatItUses` | Its map has a site in place of a place | Its cases are unchanged |
 | `TestARestoredKeeperDoesNotOutrankAnEditionThatNoMemberShows`, which was expected to fail | `TestAnEditionThatForgetsThePastAnchorsHidesNoLeftEdit` replaces it | The keeper cannot tell, and still signs. [Devices no longer miss an edit](bugs/a-restored-keeper-signs-before-it-has-caught-up.md) for that |
 | `supplier-expires-for-a-drawer` | The supplier meets the saver just before it deposits. The old story is `supplier-has-not-heard-from-the-saver`, in which the saver uploads all | Nothing in the old story bounded the error of the supplier's clock |

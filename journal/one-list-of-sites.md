@@ -21,7 +21,7 @@ Most of the answer was also guessed from the present peers, so it vanished with 
 | And if a backup is older than the vault's servers? | Where the slots on the old ones say that it went |
 | Which other sites are read? | Those that may have an edit that was never called left: own servers beside a list, the six beside anchors, a silent peer's old list. They fail no sync |
 | A mailbox that has lost data? | It does not count, unless every mailbox of the site has been read |
-| A `stale` peer? | It excuses only a site that the vault has left. Its edition is kept for as long as it states that |
+| A `stale` peer? | It excuses only a site that the vault left over a week ago, or any that it has left once the owner has acknowledged the silence. Its edition is kept for as long as it states that |
 | Bounds | Eight ended lists and eight ended offers. More that count are a doubt. Secrets are bounded with no doubt, since whatever was called left lies at home too |
 
 ## Options
@@ -33,6 +33,7 @@ Most of the answer was also guessed from the present peers, so it vanished with 
 | Every site counts for a week after it ends, with no notes of departures | The first design, and the simplest. By reading, "the servers died, set new ones, and days later remove a phone" ends in a doubt on every device. It stays as the rule wherever nothing better is known |
 | Apply that week to a device's own earlier keys and to a backup's writer | Built. Two existing tests then failed with needless doubts: a renewal, and a recovery, after old servers had gone. A store knows where it has been, unless it was put back |
 | Count a lapsed offer like any ended one | Built. `TestALapsedOfferIsUsedOnlyUntilThereIsAnotherWord` failed, rightly: the server may be a thief's. No device calls an edit left there, so none needs to count it |
+| Read each ended site under every secret of the week | Built. Each box that is read is remembered, and one seed of the simulator passed its bound with 64 kB of state. Ended sites are now read at home and at one place |
 | Keep every edition for a week | Not built. A pool signs many a day, and each is read at every start |
 
 A wrong guess: an offer that a peer may have skipped was first dropped as soon as the peer confirmed it. That is just when its edit is found there, and the test lost the edit.

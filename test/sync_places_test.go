@@ -180,11 +180,11 @@ func testSyncAfterARemovalDoesWithoutAnyOneMailbox(t *testing.T) {
 	}
 }
 
-func TestAPeerOnAListOutOfReachFailsSyncUntilItIsStale(t *testing.T) {
-	virtual(t, testAPeerOnAListOutOfReachFailsSyncUntilItIsStale)
+func TestAPeerOnAListOutOfReachFailsSyncUntilItIsGivenUp(t *testing.T) {
+	virtual(t, testAPeerOnAListOutOfReachFailsSyncUntilItIsGivenUp)
 }
 
-func testAPeerOnAListOutOfReachFailsSyncUntilItIsStale(t *testing.T) {
+func testAPeerOnAListOutOfReachFailsSyncUntilItIsGivenUp(t *testing.T) {
 	testrun.Long(t)
 	w := newWorld(t, 1, 1)
 	all := w.fleet(3)
@@ -206,9 +206,15 @@ func testAPeerOnAListOutOfReachFailsSyncUntilItIsStale(t *testing.T) {
 		t.Fatalf("Sync does not name the device that is left on the old list: %v", err)
 	}
 	clock.Store(int64(4 * 24 * time.Hour))
-	w.ok(laptop.Sync(w.context(laptop)))
-	if !slices.ContainsFunc(w.status(laptop).Warnings, func(f keystead.Finding) bool { return f.Kind == "stale" && slices.Contains(f.Devices, "d2") }) {
-		t.Fatalf("Sync has done without the tablet, and does not warn of it: %+v", w.status(laptop).Warnings)
+	w.is(laptop.Sync(w.context(laptop)), keystead.ErrUnreached) // The tablet's edit is still left there.
+	warnings := w.status(laptop).Warnings
+	stale := slices.IndexFunc(warnings, func(f keystead.Finding) bool { return f.Kind == "stale" && slices.Contains(f.Devices, "d2") })
+	if stale < 0 {
+		t.Fatalf("nothing warns of the tablet: %+v", warnings)
+	}
+	w.ok(laptop.Acknowledge(warnings[stale].ID))
+	if w.ok(laptop.Sync(w.context(laptop))); !slices.Contains(laptop.LastSync().Unheard, "d2") {
+		t.Fatal("Sync has done without the tablet, and does not name it")
 	}
 	w.refuse(laptop)
 	w.ok(laptop.Sync(w.context(laptop)))

@@ -8,7 +8,6 @@ State: open
 |---|---|---|
 | `last-copy-is-down-during-a-recovery.txt` | Not read, in silence | Two emptied mailboxes of three count as read, since the new device has not seen them lose data |
 | `restored-on-a-tight-disk-loses-its-file.txt` | The file is lost, with a doubt | The restored device has no room for the chunks in its own slot, and does not keep them there |
-| `stale-peers-excuse-unread-mailboxes.txt` | `sync` succeeds without it | A stale peer is excused on a list that the vault has left |
 | `restored-peer-answers-for-its-mailboxes.txt` | A peer's `sync` succeeds without it | The answer of a device that is marked as restored stands in for its mailboxes |
 | `older-slot-of-a-restored-peer-is-passed-over.txt` | The same, with all servers up | The slot's statement is older than one that the reader has heard |
 | `disk-is-put-back-three-times.txt` | The same | Not traced |

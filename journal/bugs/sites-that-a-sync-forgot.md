@@ -11,6 +11,7 @@ State: fixed
 | By reading: a peer took an offer that was then replaced, and its edit there was missed | Only the offer that it had last stated was used | The latest three in between are sites too | `TestAnOfferCountsThatAPeerMayHaveTakenSinceItsLastWord` |
 | A device that had been off for 31 to 37 days exited 0 without a left edit | The author gave up that device's edition after 30 days, and its last slot there lived seven more | No time ends an edition that a peer states | `TestNoTimeEndsTheEditionThatAPeerIsOn` |
 | The simulator: with the mailboxes down, a third device's answer excused a `stale` author | Any answer excused a stale peer | The mailboxes in use must be read all the same | `TestAStalePeersMailboxesAreReadWhoeverAnswers` |
+| The simulator: a device that had been off for four days set a new list while the old mailboxes were out of reach, and its `sync` succeeded | Every peer looked stale to it, and a stale peer's earlier list was excused | Only a week after the vault has left that, or once the owner has acknowledged the warning | `TestAStalePeersDeadListIsGivenUpByTheOwnerOrAfterAWeek`, and the scenario `stale-peers-excuse-unread-mailboxes` |
 | The simulator: an edit was called left for a peer that had never heard of any mailbox | The list in force joined every peer | It is not left, and that peer is named | the scenario `nothing-is-left-for-a-peer-with-no-servers` |
 | After a skipped edition, or on a newcomer, `sync` failed for long-retired mailboxes | An unknown edition counted as the oldest kept | It counts as the last that both have had | `TestASkippedEditionSendsNoSyncBackToRetiredMailboxes`, `TestANewcomerDoesNotNeedTheVaultsFirstEdition` |
 | After a server's token changed, `sync` failed on the mailbox that it had just read | The earlier list's entry kept the earlier token | It takes the later one | `TestANewTokenHoldsForAPeerOnTheEarlierList` |
@@ -23,3 +24,5 @@ Each test of the library failed before. The two inferred faults were not shown a
 
 **Cost.** A device in a drawer keeps its edition's mailboxes in use until it is removed, and if those are gone no edit is called left for it.
 While a device is `stale`, a `sync` with no mailbox in reach exits 7 although another device has answered, as it already did in the first three days.
+
+**What is left.** A stale peer that cannot hear of the change may still leave an edit on the old servers after that week. A `sync` that cannot reach them then succeeds, and names that peer.

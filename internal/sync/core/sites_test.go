@@ -11,6 +11,7 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server/mailbox"
 	"keystead.example/keystead/internal/sync/tally"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/status"
 )
 
@@ -486,5 +487,22 @@ func TestAPeerThatIsRestoredToAnEarlierAddressIsADoubt(t *testing.T) {
 	w.turn(restored)
 	if w.turn(newcomer); !newcomer.has("bank") && !newcomer.lacks(status.Unopened) {
 		t.Error("it lacks the edit, and has no doubt")
+	}
+}
+
+func TestAStalePeersDeadListIsGivenUpByTheOwnerOrAfterAWeek(t *testing.T) {
+	for name, giveUp := range map[string]func(*town, *member){
+		"the owner": func(w *town, m *member) { w.ok(m.Replica.Findings.Acknowledge(m.found(findings.Stale)[0].ID)) },
+		"a week":    func(w *town, _ *member) { w.elapsed += 8 * 24 * time.Hour },
+	} {
+		w, d := newTown(t, 2, plainEdition(3))
+		w.elapsed += 4 * 24 * time.Hour
+		w.stop(d[0].Replica.Editions.Servers().Mailboxes...)
+		if w.relist(d[0], w.mailboxes(3)...); w.turn(d[0]).Reached() {
+			t.Error("the sync succeeds, though the peer may have left an edit there yesterday")
+		}
+		if giveUp(w, d[0]); !w.turn(d[0]).Reached() {
+			t.Errorf("%s does not end that", name)
+		}
 	}
 }

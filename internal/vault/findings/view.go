@@ -8,6 +8,7 @@ import (
 // View is all that the layers above the replica may call of the List.
 type View interface {
 	Raised(kind Kind, device format.DeviceID) bool
+	About(kind Kind, device format.DeviceID) *Finding
 	Report(found Finding)
 	Imply(func() []Finding)
 	Newest() []Finding

@@ -28,7 +28,8 @@ type EarlierList struct {
 	// Retired says that a later edition of its list is known.
 	Retired bool
 
-	act *format.Revision
+	act     *format.Revision
+	endedAt int64
 	// joins is as in Site. keepsAnchors says that no later edition tells which anchors it had.
 	joins        func(*peers.Peer) bool
 	keepsAnchors bool
@@ -50,6 +51,9 @@ func (pl *Places) EarlierLists() (earlier []EarlierList, outdated func() bool) {
 		for i, edition := range e.Kept[:count] {
 			list := EarlierList{List: withLaterAddresses(edition.List, pl.editions.Servers()), Replaced: replaced, Since: since, Retired: edition.List != latest}
 			list.act, list.keepsAnchors = cmp.Or(replaced, inForce[0]), !list.Retired || !latest.Recalls(edition.List)
+			if list.endedAt = pl.editions.LeftAt(edition); replaced != nil {
+				list.endedAt = pl.trust.Get(inForce[0].Hash).Stored
+			}
 			mayBeOn := func(p *peers.Peer) bool { return mayFollow(p) && e.mayBeOn(p, i) }
 			list.joins = func(p *peers.Peer) bool { return mayBeOn(p) && (list.keepsAnchors || !anchored || since(p) < from) }
 			list.MayUse = func(p *peers.Peer, ahead func(*peers.Peer) bool) bool {

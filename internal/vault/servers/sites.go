@@ -1,6 +1,7 @@
 package servers
 
 import (
+	"math"
 	"slices"
 
 	"keystead.example/keystead/internal/proto/crypt"
@@ -24,6 +25,8 @@ type Site struct {
 	// Own says that List is an offer. Replaced says that the owner has since set other servers, and Ended that too, or that a
 	// later edition has other anchors or is known at all.
 	Own, Replaced, Ended bool
+	// EndedAt is a time of day no earlier than that end.
+	EndedAt int64
 	// Present says that this device counts it with a peer that knows all that it does, leaving home aside. Its own slots are there.
 	Present bool
 	// Joins reports whether a peer may leave its news there, or look there for this device's. It is nil in a PastSite.
@@ -75,7 +78,7 @@ func (pl *Places) listedSites(stated func(*peers.Peer) *format.Revision) (sites 
 	add(Site{List: lists[0], Joins: func(*peers.Peer) bool { return true }, act: acts[0], since: earliestSerial(acts[0], lists[0], stated)}, true)
 	earlier, _ := pl.EarlierLists()
 	for _, l := range earlier {
-		add(Site{List: l.List, Replaced: l.Replaced != nil, Ended: true, Joins: l.joins, act: l.act, since: l.Since}, l.keepsAnchors)
+		add(Site{List: l.List, Replaced: l.Replaced != nil, Ended: true, EndedAt: l.endedAt, Joins: l.joins, act: l.act, since: l.Since}, l.keepsAnchors)
 	}
 	return sites
 }
@@ -86,6 +89,7 @@ func (s Site) byEra() (sites []Site) {
 	for _, era := range erasOf(s) {
 		site := s
 		site.Anchors, site.Ended = era.Anchors, s.Ended || era.until != 0
+		site.EndedAt = max(s.EndedAt, int64(min(era.until, math.MaxInt64))) // A serial never precedes its signing.
 		site.Joins = func(p *peers.Peer) bool { return s.Joins(p) && (era.until == 0 || era.until > s.since(p)) }
 		sites = append(sites, site)
 	}
@@ -127,7 +131,11 @@ func (pl *Places) offeredSites(stated func(*peers.Peer) *format.Revision) (sites
 		}
 		for _, secret := range ended.Secrets {
 			joins := func(p *peers.Peer) bool { return needs(p) && ended.MayUse(p) }
-			sites = append(sites, Site{Secret: secret, List: ended.List, Own: true, Replaced: true, Ended: true, Joins: joins, act: ended.Act})
+			site := Site{Secret: secret, List: ended.List, Own: true, Replaced: true, Ended: true, Joins: joins, act: ended.Act}
+			for _, end := range pl.endsOf(ended.Act) {
+				site.EndedAt = max(site.EndedAt, pl.trust.Get(end.Hash).Stored)
+			}
+			sites = append(sites, site)
 		}
 	}
 	return sites

@@ -113,15 +113,23 @@ func (p *past) endedBy(act *format.Revision) need {
 	return n
 }
 
-// add reports whether it has added any site.
-func (p *past) add(s Site, secrets []crypt.Secret, n need) bool {
+// isLikely reports whether a secret is home, one that a slot has named, or that of the place where the vault was before the writers went.
+// Ended sites are read under no other, since each box that is read is remembered, and whatever was called left lies at home too.
+func (p *past) isLikely(secret crypt.Secret) bool {
+	before := p.secrets(cmp.Or(p.of.From, p.of.Pos+1))
+	return slices.Contains(before[:min(len(before), 2)], secret) || slices.Contains(p.of.Found, secret)
+}
+
+func (p *past) add(s Site, secrets []crypt.Secret, n need) {
 	if n == unneeded || len(s.List.Mailboxes) == 0 {
-		return false
+		return
 	}
 	for _, s.Secret = range secrets {
+		if s.Ended && !p.isLikely(s.Secret) {
+			continue
+		}
 		p.sites = append(p.sites, PastSite{s, n == counted})
 	}
-	return true
 }
 
 // addLists reports whether the writers may have known no list with mailboxes.
