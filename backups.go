@@ -3,6 +3,7 @@ package keystead
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"keystead.example/keystead/internal/device/errs"
@@ -41,7 +42,7 @@ func (v *Vault) RotateBackups(ctx context.Context) error {
 
 // KeepBackups is RotateBackups now, soon after each change, and daily, until ctx ends or the vault closes. Further
 // changes on one day wait longer each time, and so do those to a large vault, but never for more than a day.
-// So call RotateBackups once more before Close.
+// So call RotateBackups once more before Close, if Status.BackupDue says so.
 //
 // If dir is not the folder that was last set, it takes that one's place, even while its disk is not mounted.
 // Backups go only to a folder that SetBackupFolder has once been given.
@@ -59,6 +60,7 @@ func (v *Vault) describeBackups(c *core.Core, s *Status) recovery.Rotation {
 	if kept.Last != 0 {
 		s.LastBackup = new(time.UnixMilli(kept.Last).UTC())
 	}
+	s.BackupDue = kept.Folder != "" && !slices.Equal(kept.Frontier, c.Replica.Graph().Frontier())
 	if kept.Latest != "" {
 		s.BackupLacks = c.Replica.Auditor.EditsOutside(kept.Frontier)
 	}
@@ -69,7 +71,7 @@ func (v *Vault) describeBackups(c *core.Core, s *Status) recovery.Rotation {
 func (v *Vault) lookAtBackups(kept recovery.Rotation, s *Status) {
 	err := v.backups.Look(kept)
 	if errors.Is(err, rotation.ErrGone) {
-		s.LastBackup, s.BackupLacks = nil, 0
+		s.LastBackup, s.BackupLacks, s.BackupDue = nil, 0, true
 	}
 	if err != nil && s.BackupTrouble == "" {
 		s.BackupTrouble = err.Error()

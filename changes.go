@@ -36,7 +36,7 @@ type RecentChanges struct {
 
 // RecentChanges lists what some devices, paired or not, have changed or purged since a time, or if that is zero, in 30 days.
 // Show it after a removal, and offer to undo it: a thief's edits apply if they came before that. He sets his own clock
-// and can take new keys, so an edit also counts if it reached this device in that time, or is by earlier keys of the same machine.
+// and can take new keys, so an edit also counts if it reached this device in that time, or is by earlier keys that he may have shed.
 // Name all that were removed together in one call: to undo one's edit after another's can bring the first back.
 func (v *Vault) RecentChanges(since time.Time, namesOrIDs ...string) (RecentChanges, error) {
 	out := RecentChanges{Edits: []LogEntry{}, Undo: []Edit{}, Older: []Edit{}, Beneath: []LogEntry{}, Purges: []LogEntry{}, DeviceIDs: []string{}}
@@ -46,7 +46,7 @@ func (v *Vault) RecentChanges(since time.Time, namesOrIDs ...string) (RecentChan
 		gone = v.lostDevices()
 		ids, err := naming.FindAll(c, namesOrIDs)
 		for _, id := range ids {
-			for earlier := range c.Replica.Roster().Machine(c.Replica.Roster().Get(id)) {
+			for earlier := range naming.Blamed(c, c.Replica.Roster().Get(id)) {
 				out.DeviceIDs = append(out.DeviceIDs, earlier.String())
 			}
 		}

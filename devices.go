@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"keystead.example/keystead/internal/device/errs"
@@ -77,7 +78,7 @@ func (v *Vault) PlanRemoval(nameOrID string, overrule bool, keep ...string) (pla
 				plan.HostUnknown = append(plan.HostUnknown, DeviceName{m.ID.String(), m.Name})
 			}
 		}
-		for _, m := range c.Replica.Roster().PairedThrough(target) {
+		for _, m := range c.Replica.Roster().PairedThrough(target, naming.Suspected(c, target)) {
 			if m.ID != c.Replica.ID() && !slices.Contains(plan.Hosted, DeviceName{m.ID.String(), m.Name}) {
 				plan.Stays = append(plan.Stays, DeviceName{m.ID.String(), m.Name})
 			}
@@ -151,7 +152,11 @@ func (v *Vault) RemoveDevicesKeeping(namesOrIDs, keep []string) error {
 // noteDisowned follows the owner's removal of some devices. That answers the notices of their pairing, and casts doubt on those that they paired.
 func noteDisowned(c *core.Core, ids ...format.DeviceID) {
 	c.Replica.Findings.AnswerAbout(ids...)
-	c.Replica.Strangers.DoubtPairedBy(ids...)
+	suspected := map[format.DeviceID]bool{}
+	for _, id := range ids {
+		maps.Copy(suspected, naming.Suspected(c, c.Replica.Roster().Get(id)))
+	}
+	c.Replica.Strangers.DoubtPairedBy(slices.Collect(maps.Keys(suspected))...)
 }
 
 // ApproveDevice lifts the suspension of a device whose sponsor was removed, or that was paired without

@@ -10,7 +10,9 @@ import (
 	"keystead.example/keystead/internal/device/rotation"
 	"keystead.example/keystead/internal/lists"
 	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/recovery"
 )
 
@@ -89,6 +91,7 @@ func (v *Vault) NoteFile(f WrittenFile) error {
 func (v *Vault) WrittenFiles() (files []WrittenFile, err error) {
 	v.driver.FindRotInTurns() // An export may have the last sound copy of an attachment.
 	var folders recovery.Rotation
+	var members []format.DeviceID
 	err = v.driver.View(func(c *core.Core) error {
 		own := c.Replica.Inventory()
 		files = lists.Map(c.Replica.Auditor.Files(), func(f recovery.BackupFile) WrittenFile {
@@ -96,9 +99,10 @@ func (v *Vault) WrittenFiles() (files []WrittenFile, err error) {
 			return WrittenFile{Path: f.Path, Size: f.Size, Modified: time.Unix(0, f.Modified).UTC(), Backup: f.Backup, Covered: covered, Kept: f.Kept}
 		})
 		folders = c.Replica.Auditor.Rotation()
+		members = lists.Map(c.Replica.Roster().Members, func(m *membership.Member) format.DeviceID { return m.ID })
 		return nil
 	})
-	for _, path := range rotation.Written(folders) {
+	for _, path := range rotation.Written(folders, members) {
 		files = append(files, WrittenFile{Path: path, Backup: true})
 	}
 	return files, err

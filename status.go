@@ -57,6 +57,8 @@ type Status struct {
 	BackupTrouble string     `json:"backup_trouble,omitempty"`
 	// BackupLacks counts the edits that this device has, and that backup has not.
 	BackupLacks int `json:"backup_lacks,omitempty"`
+	// BackupDue says that the folder has no whole backup with all of the history, pairings and removals too.
+	BackupDue bool `json:"backup_due,omitempty"`
 	// AwaitsUnlock says that some of LocalOnly can be passed on only while the device is unlocked.
 	AwaitsUnlock bool `json:"awaits_unlock,omitempty"`
 	// Conflicts and Held count records and edited fields that await the owner. A locked

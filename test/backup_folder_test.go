@@ -259,6 +259,30 @@ func TestTheBackupFolder(t *testing.T) {
 			s.Fatalf("the mount point has %v, and the trouble is %q", left, s.status(s.d).BackupTrouble)
 		}
 	})
+	story("is due after any change, and once the latest is cut short", func(s shelf) {
+		due := func(want bool) {
+			if s.Helper(); s.status(s.d).BackupDue != want {
+				s.Fatalf("a backup is due: %v", !want)
+			}
+		}
+		s.save("bank")
+		due(false)
+		s.ok(s.d.RenameDevice("d0", "desk"))
+		due(true)
+		s.ok(os.Truncate(s.rotate(), 100))
+		due(true)
+		s.rotate()
+		due(false)
+	})
+	story("is shared with another vault, whose files are not named", func(s shelf) {
+		other := s.create("other")
+		s.ok(errors.Join(other.SetBackupFolder(s.dir), other.RotateBackups(s.context(other))))
+		file := s.save("bank")
+		written, err := s.d.WrittenFiles()
+		if s.ok(err); len(written) != 1 || written[0].Path != file {
+			s.Fatalf("the files are %v", written)
+		}
+	})
 	story("is still named once another has been set", func(s shelf) {
 		file := s.save("bank")
 		s.ok(errors.Join(s.d.SetBackupFolder(s.dir+"-next"), s.d.SetBackupFolder("")))

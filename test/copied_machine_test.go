@@ -65,7 +65,28 @@ func TestACopiedMachineIsNotItsOriginal(t *testing.T) {
 		}
 		onlyTheCopysEdit(w, original)
 	})
-	story("nor once the paper key has given the original new keys", func(w *world, original, _ *device) {
+	story("a thief who removes the original with its copy sheds no blame", func(w *world, original, copied *device) {
+		owner := w.pair(original, w.blank(), "owner")
+		w.converge(original, copied, owner)
+		w.ok(copied.RemoveDevice("d0"))
+		w.converge(copied, owner)
+		w.ok(owner.RemoveDevice("copy"))
+		recent, err := owner.RecentChanges(time.Time{}, "copy")
+		if w.ok(err); len(recent.Edits) != 3 || !slices.Equal(unvouched(w, owner), []string{"third"}) {
+			w.Fatalf("the copy is said to have made %+v, and the devices in doubt are %q", recent.Edits, unvouched(w, owner))
+		}
+	})
+	story("nor the doubt, if he does that with a device that he has paired", func(w *world, original, copied *device) {
+		next := w.pair(original, w.blank(), "next")
+		w.ok(next.RemoveDevice("d0"))
+		w.converge(next, copied)
+		w.ok(copied.RemoveDevice("next"))
+		recent, err := copied.RecentChanges(time.Time{}, "next")
+		if w.ok(err); len(recent.Edits) > 0 || !slices.Equal(unvouched(w, copied), []string{"third"}) {
+			w.Fatalf("it is said to have made %+v, and the devices in doubt are %q", recent.Edits, unvouched(w, copied))
+		}
+	})
+	story("a copy is not blamed once the paper key has given the original new keys", func(w *world, original, _ *device) {
 		w.ok(original.Close())
 		var err error
 		recovery := keystead.Recovery{PaperKey: w.paper, Name: "d0", Passphrase: passphrase, KeepOthers: true}

@@ -433,3 +433,39 @@ func followAfterARemoval(t *testing.T, syncFirst bool) error {
 	}
 	return nil
 }
+
+func TestAMoveDoesNotForgetAMissingAttachment(t *testing.T) {
+	virtual(t, testAMoveDoesNotForgetAMissingAttachment)
+}
+
+func testAMoveDoesNotForgetAMissingAttachment(t *testing.T) {
+	w := newWorld(t, 1, 0)
+	laptop, phone := w.create("laptop"), w.blank()
+	laptop.Connect()
+	smallDisk(phone, reserve)
+	w.pair(laptop, phone, "phone")
+	w.attach(laptop, "bank", 1<<20)
+	w.eventually("the phone runs out of room", func() bool { return w.status(phone).NoRoom })
+	w.ok(laptop.Close())
+	show := func(string) error { return nil }
+	w.fails("a move that waits", phone.ReplacePaperKey(w.context(phone), passphrase, show), keystead.ErrDoubt)
+	w.ok(phone.ReplacePaperKeyAnyway(w.context(phone), passphrase, show))
+	w.reopen(phone)
+	w.fails("a backup of the new vault", phone.Backup(new(bytes.Buffer)), keystead.ErrPartial)
+}
+
+func TestADeviceThatHasHeardOfAMoveMakesNoSecondOne(t *testing.T) {
+	virtual(t, testADeviceThatHasHeardOfAMoveMakesNoSecondOne)
+}
+
+func testADeviceThatHasHeardOfAMoveMakesNoSecondOne(t *testing.T) {
+	w := newWorld(t, 1, 0)
+	all := w.fleet(2)
+	w.replace(all[0])
+	second, show := all[1], func(string) error { return nil }
+	w.eventually("word of the move", func() bool { move, _ := second.Moved(); return move != nil })
+	w.fails("a second move", second.ReplacePaperKey(w.context(second), passphrase, show), keystead.ErrMoved)
+	w.fails("one that does not wait", second.ReplacePaperKeyAnyway(w.context(second), passphrase, show), keystead.ErrMoved)
+	_, err := second.Stay()
+	w.ok(errors.Join(err, second.ReplacePaperKeyAnyway(w.context(second), passphrase, show)))
+}

@@ -100,15 +100,21 @@ func (a *app) keepBackups(cfg *daemon.Config) {
 	cfg.Closing = backUpLast
 }
 
-// lastBackupLimit is how long a stopping daemon waits for its backup. A service manager kills it after 90 s.
-const lastBackupLimit = time.Minute
+// lastBackupLimit is how long a stopping daemon waits for its backup. A restart, and any other command, waits 30 s for that daemon.
+const lastBackupLimit = 15 * time.Second
 
 // backUpLast writes what the pause between backups has put off. The machine may never start again.
 func backUpLast(v *keystead.Vault) error {
 	ctx, cancel := context.WithTimeout(context.Background(), lastBackupLimit)
 	defer cancel()
 	done := make(chan error, 1)
-	go func() { done <- v.RotateBackups(ctx) }() // No context ends a write to a disk that hangs.
+	go func() { // No context ends a write to a disk that hangs.
+		s, err := v.Status()
+		if err == nil && s.BackupDue {
+			err = v.RotateBackups(ctx)
+		}
+		done <- err
+	}()
 	select {
 	case err := <-done:
 		return err

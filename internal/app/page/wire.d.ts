@@ -118,6 +118,7 @@ interface Overview {
   last_backup: string | null;
   backup_trouble?: string;
   backup_lacks?: number;
+  backup_due?: boolean;
   unconfirmed: List<Unconfirmed>;
   erasing: { what: string; overdue: boolean } | null;
   alarms: List<Finding>;

@@ -122,7 +122,7 @@ func (p *pass) write(ctx context.Context, stem string, fill func(io.Writer) (isW
 		if isWhole, err = fill(w); err == nil {
 			err = w.Flush()
 		}
-		size, _ = f.Seek(0, io.SeekCurrent) // It only sets the pace.
+		size, _ = f.Seek(0, io.SeekCurrent) // With none, the size goes unchecked.
 		return err
 	})
 	if err != nil {
@@ -142,7 +142,7 @@ func (p *pass) write(ctx context.Context, stem string, fill func(io.Writer) (isW
 	if err = errors.Join(err, wholefile.SyncDir(p.Folder)); err == nil {
 		p.Files, p.size = append(p.Files, file), size
 		if isWhole {
-			p.Latest, p.Frontier = file.Name, label.Frontier
+			p.Latest, p.LatestSize, p.Frontier = file.Name, size, label.Frontier
 		}
 	}
 	return err

@@ -6,9 +6,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
+	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/recovery"
 )
 
@@ -16,7 +18,7 @@ import (
 const lookPatience = 2 * time.Second
 
 // ErrGone says that the folder is there, but not the backup that the notes name as the latest.
-var ErrGone = errors.New("the latest backup has been deleted")
+var ErrGone = errors.New("the latest backup has been deleted or cut short")
 
 // Look checks that the folder and its latest backup are still there. A hung network disk holds up one goroutine, and no caller.
 // It must be called without the driver's lock.
@@ -44,9 +46,9 @@ func lookAt(kept recovery.Rotation, device string) error {
 	if err := checkFolder(kept, device); err != nil || kept.Latest == "" {
 		return err
 	}
-	_, err := os.Stat(filepath.Join(kept.Folder, kept.Latest))
-	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w from %s", ErrGone, kept.Folder)
+	info, err := os.Stat(filepath.Join(kept.Folder, kept.Latest))
+	if errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() < kept.LatestSize {
+		return fmt.Errorf("%w in %s", ErrGone, kept.Folder)
 	}
 	return err
 }
@@ -62,13 +64,14 @@ func checkFolder(kept recovery.Rotation, device string) error {
 	return nil
 }
 
-// Written returns the paths of the backups in the folder and in the earlier ones, whichever keys wrote them.
+// Written returns the paths of the backups in the folder and in the earlier ones, by any of the vault's members.
 // It must be called without the driver's lock.
-func Written(kept recovery.Rotation) (paths []string) {
+func Written(kept recovery.Rotation, members []format.DeviceID) (paths []string) {
 	for _, dir := range kept.Folders() {
 		entries, _ := os.ReadDir(dir) // A disk that is away has no file in place.
 		for _, e := range entries {
-			if strings.HasPrefix(e.Name(), namePrefix) && strings.HasSuffix(e.Name(), whole) {
+			signed := func(id format.DeviceID) bool { return strings.HasPrefix(e.Name(), prefixOf(id)) }
+			if slices.ContainsFunc(members, signed) && strings.HasSuffix(e.Name(), whole) {
 				paths = append(paths, filepath.Join(dir, e.Name()))
 			}
 		}

@@ -16,6 +16,7 @@ type HorizonView interface {
 type EraserView interface {
 	Unconfirmed() []agreement.Removal
 	ConfirmRemoval(removal format.Hash) error
+	IsConfirmed(act *format.Revision) bool
 	IsRetired(m *membership.Member) bool
 	ConfirmRetirement(m *membership.Member) error
 	NamesInDoubt(m *membership.Member) []string

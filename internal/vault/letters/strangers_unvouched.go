@@ -29,13 +29,10 @@ func (sl *Strangers) Unvouched() (members []*membership.Member) {
 	return members
 }
 
-// DoubtPairedBy follows the owner's removal of some devices.
+// DoubtPairedBy follows the owner's removal of some devices. It takes every identity that those may have had.
 func (sl *Strangers) DoubtPairedBy(removed ...format.DeviceID) {
-	for _, id := range removed {
-		folder := sl.trust.Roster().Machine(sl.trust.Roster().Get(id))
-		sl.state.Kept = slices.DeleteFunc(sl.state.Kept, func(kept format.DeviceID) bool { return folder[kept] })
-		sl.state.Ousted = slices.AppendSeq(sl.state.Ousted, maps.Keys(folder))
-	}
+	sl.state.Kept = slices.DeleteFunc(sl.state.Kept, func(kept format.DeviceID) bool { return slices.Contains(removed, kept) })
+	sl.state.Ousted = append(sl.state.Ousted, removed...)
 	slices.SortFunc(sl.state.Ousted, format.DeviceID.Compare)
 	sl.state.Ousted = slices.Compact(sl.state.Ousted)
 	sl.saveVouching()

@@ -21,6 +21,8 @@ type Rotation struct {
 	// Latest names the file of which Last is the time, and Frontier is its label's. Notes of release 0.8.0 have neither.
 	Latest   string       `cbor:"6,keyasint,omitempty"`
 	Frontier []format.Ref `cbor:"7,keyasint,omitempty"`
+	// LatestSize is that file's, in bytes.
+	LatestSize int64 `cbor:"10,keyasint,omitempty"`
 	// Apart says that the folder has been on another file system than the vault, since it was last set.
 	Apart bool `cbor:"8,keyasint,omitempty"`
 	// Former has the folders that were set before, oldest first.
