@@ -71,7 +71,9 @@ Each of these has the argument why no program could do better, a second reading 
 
 ## Fixed
 
+- [A move forgot a missing attachment, and a second one split the vault](a-move-forgets-an-attachment-or-splits-the-vault.md)
 - [After a recovery, a newcomer doubted a sleeping peer for no reason](a-swept-strangers-slot-passes-for-a-sleepers.md)
+- [A thief shed the blame by removing his earlier keys](a-thief-sheds-his-earlier-keys.md)
 - [A thief's edits were held again after the owner had discarded them](a-thiefs-edits-are-held-again-after-a-discard.md)
 - [A lost device's slot counted as read past a bound, or after a week](an-unfinished-reading-counts-as-read.md)
 - [A left edit was lost if every remaining device was newer than it](a-newcomer-cannot-open-a-lost-devices-slot.md)

@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** Only the new vault was asked whether anything would go.
 
-**Fix.** The move marks such a store, in that store, and it then stays until `purge --now`.
+**Fix.** The move marks such a store, in that store, and it then stays until `purge --now`. A further `paper-key replace` refuses meanwhile.
 
 **Cost.** A thief's unreadable edit keeps it too, and with it a grant to the old paper key. It also stays after a follower has brought the edit.
 

@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** A note of an export would have vouched for it, so none was made. A new folder dropped the notes of the old.
 
-**Fix.** Such an export is noted as one that nothing covers. The last 32 folders are remembered, and each backup that is in them now is named, whoever wrote it.
+**Fix.** Such an export is noted as one that nothing covers. The last 32 folders are remembered, and each backup that is in them now is named, if a member wrote it. The first version named every file there, and a model tester was told to delete another vault's only backup.
 
 **What is left.** A move to a new vault begins with no notes.
 

@@ -13,3 +13,5 @@ State: fixed
 **Cost.** A request grows by 8 bytes for each missing chunk, up to 4,096.
 
 **Test.** `TestNoStepDestroysTheLastCopyOfAChunk`. If the heir ignores the list, 34 of its 150 seeds fail.
+
+**What is left.** A request of 0.8.0 lists nothing, so beside a lost attachment no heir signs it. Such a leaver must be upgraded, and ask again.
