@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
 	"slices"
@@ -31,7 +32,12 @@ func newPostbox(owner *member) *postbox {
 }
 
 func (r *rig) boxes(path wire.Path) *mailbox.Boxes {
-	boxes, err := mailbox.NewBoxes(&mailbox.MemStore{}, r.servers[path.Server.Key], rand.Reader, 0)
+	r.stores[path] = &mailbox.MemStore{}
+	return r.reopenBoxes(path)
+}
+
+func (r *rig) reopenBoxes(path wire.Path) *mailbox.Boxes {
+	boxes, err := mailbox.NewBoxes(r.stores[path], r.servers[path.Server.Key], rand.Reader, r.quota)
 	r.ok(err)
 	return boxes
 }
@@ -41,15 +47,16 @@ func (c *postbox) open() { c.owner.Scheduler.Up(c.path, &wire.Welcome{Quota: mai
 // answer returns what an honest mailbox says to a request, or nil if the message is none.
 func (r *rig) answer(boxes *mailbox.Boxes, path wire.Path, message wire.Message) (reply wire.Message) {
 	var err error
+	room := *cmp.Or(r.room, new(mailbox.Ample()))
 	switch m := message.(type) {
 	case *wire.ReadBox:
 		reply, err = boxes.Read(r.now(), path.Channel, m)
 	case *wire.FetchRange:
 		reply, err = boxes.FetchRange(r.now(), path.Channel, m)
 	case *wire.CheckIn:
-		reply = boxes.CheckIn(r.now(), path.Channel, m, mailbox.Ample()).Reply
+		reply = boxes.CheckIn(r.now(), path.Channel, m, room).Reply
 	case *wire.Upload:
-		reply = boxes.Upload(r.now(), path.Channel, m, mailbox.Ample()).Reply
+		reply = boxes.Upload(r.now(), path.Channel, m, room).Reply
 	}
 	r.ok(err)
 	return reply

@@ -12,6 +12,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/server/mailbox"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/records"
@@ -26,6 +27,10 @@ type rig struct {
 	paper   *crypt.Device
 	list    serverlist.List
 	servers map[wire.Key]ed25519.PrivateKey
+	// The mailboxes keep their data in stores. With a zero quota they have the usual one, and with no room their disks are ample.
+	stores map[wire.Path]*mailbox.MemStore
+	quota  int
+	room   *mailbox.Room
 	// erasing is for the devices that start from now on.
 	erasing func(format.Hash, time.Duration, bool) bool
 }
@@ -60,7 +65,7 @@ func (r *rig) server() wire.Server {
 
 // newRig returns a vault with two relays, two mailboxes and n devices that agree.
 func newRig(tb testing.TB, n int) (*rig, []*member) {
-	r := &rig{TB: tb, paper: crypt.PaperDevice(crypt.NewSecret(rand.Reader)), servers: map[wire.Key]ed25519.PrivateKey{}}
+	r := &rig{TB: tb, paper: crypt.PaperDevice(crypt.NewSecret(rand.Reader)), servers: map[wire.Key]ed25519.PrivateKey{}, stores: map[wire.Path]*mailbox.MemStore{}}
 	r.list = serverlist.List{Serial: 1, Relays: []wire.Server{r.server(), r.server()}, Mailboxes: []wire.Server{r.server(), r.server()}}
 	first := &member{rig: r, keys: crypt.NewDevice(rand.Reader, "d0"), disk: new(memdisk.Tables)}
 	var err error

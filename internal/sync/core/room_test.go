@@ -1,38 +1,89 @@
 package core_test
 
 import (
+	"crypto/rand"
+	"encoding/hex"
+	"fmt"
+	mathrand "math/rand/v2"
 	"testing"
 
-	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/server/mailbox"
+	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/edit"
 )
 
-// Once an edit is erased and its author lacks chunks too, only what a peer asks for shows what it lacks.
-func TestAPeerWithNoRoomIsNotTakenToHoldAnAttachment(t *testing.T) {
-	r, d := newRig(t, 3)
-	author, full, lost := d[0], d[1], d[2]
-	room, config := int64(0), r.config(full.disk)
-	config.Room = func() int64 { return room }
-	var err error
-	full.Core, err = core.Open(config)
-	r.ok(err)
-	full.Replica.Unlock(full.keys.Author)
+// note saves a record that takes about so many bytes in a mailbox.
+func (m *member) note(path string, size int) {
+	text := make([]byte, size/2)
+	_, _ = rand.Read(text)
+	m.edit(func(s *records.State, now int64) (records.Draft, error) {
+		return edit.Put(s, now, rand.Reader, edit.Change{Path: path, Set: map[string]string{"notes": hex.EncodeToString(text)}})
+	})
+}
 
-	lost.put("file")
-	lost.attach("file", "lost")
-	meetWithoutAttachments(d...)
-	r.ok(author.Remove(lost.Replica.ID()))
-	edit, chunk := author.attach("file", "scan")
-	author.purge("other")
-	meet(author, full)
-	if author.Replica.Graph().Get(edit) != nil || !full.Replica.Wanted.WaitsForRoom() || full.Replica.Wanted.HoldsChunk(chunk) {
-		t.Fatalf("erased: %t, waits: %t, held: %t", author.Replica.Graph().Get(edit) == nil, full.Replica.Wanted.WaitsForRoom(), full.Replica.Wanted.HoldsChunk(chunk))
+// restart starts every mailbox again on its store, with another quota.
+func (o postOffice) restart(r *rig, quota int) {
+	r.quota = quota
+	for path := range o {
+		o[path] = r.reopenBoxes(path)
 	}
-	if author.Replica.Acks.Synced(edit) {
-		t.Fatal("an attachment that only its author holds is shown as synced")
-	}
+}
 
-	room = 1 << 30
-	if meet(author, full); !full.Replica.Wanted.HoldsChunk(chunk) || !author.Replica.Acks.Synced(edit) {
-		t.Fatal("the attachment is not synced once there is room")
+// A mailbox can come to have less room than it had when an edit was called left. Whatever the author saves then,
+// and however often it syncs, the reader must still find that edit.
+func TestALeftEditOutlastsItsMailboxesRoom(t *testing.T) {
+	shrinks := map[string]func(*rig, postOffice, *mathrand.Rand){
+		"the disk fills": func(r *rig, _ postOffice, _ *mathrand.Rand) {
+			r.room = &mailbox.Room{Write: true, Head: 1 << 20}
+		},
+		"the quota is lowered": func(r *rig, post postOffice, random *mathrand.Rand) {
+			post.restart(r, 64<<10+random.IntN(64<<10))
+		},
+	}
+	for name, shrink := range shrinks {
+		for seed := range uint64(16) {
+			t.Run(fmt.Sprint(name, ", seed ", seed), func(t *testing.T) {
+				t.Parallel()
+				random := mathrand.New(mathrand.NewPCG(seed, 0))
+				r, d := newRig(t, 2)
+				author, reader, post := d[0], d[1], postOffice{}
+				post.turn(author)
+				post.turn(reader)
+				left, largest := 1+random.IntN(6), 500 // These ride in a check-in.
+				if seed%2 == 0 {
+					left, largest = 10+random.IntN(40), 12_000
+				}
+				for i := range left {
+					author.note(fmt.Sprint("left", i), 50+random.IntN(largest))
+				}
+				if v := post.turn(author); v.Left == nil || !v.Left.Enough() {
+					t.Fatalf("the edits were not left: %+v", v.Left)
+				}
+				shrink(r, post, random)
+				for turn := range 1 + random.IntN(3) {
+					for i := range random.IntN(12) {
+						author.note(fmt.Sprint("later", turn, i), 50+random.IntN(1500))
+					}
+					post.turn(author)
+				}
+				post.turn(reader)
+				for i := range left {
+					if !reader.has(fmt.Sprint("left", i)) {
+						t.Fatalf("the reader lacks edit %d of the %d that were left", i, left)
+					}
+				}
+
+				// The slot is not stuck: what came later passes once there is room for it.
+				r.room = nil
+				author.note("last", 50)
+				for range 4 {
+					post.turn(author)
+					post.turn(reader)
+				}
+				if !reader.has("last") {
+					t.Error("later edits do not pass")
+				}
+			})
+		}
 	}
 }

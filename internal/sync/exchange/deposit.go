@@ -207,6 +207,8 @@ type Write struct {
 	Plan *Plan
 	// Due are the parts of the plan to offer here, besides those that the mailbox has. Of them, Inline go with the check-in.
 	Due, Inline []*Part
+	// swapped are those of Inline whose predecessors go in the same step, since the quota has no room for both.
+	swapped []*Part
 	// Acts go in the head, beside the urgent ones.
 	Acts     []*format.Revision
 	Receipts []format.Receipt

@@ -61,7 +61,7 @@ func (b *Mailbox) dueAgain(w Write) []*Part {
 		return memory.KeptUntil != 0 && len(w.Due) > 0 && b.x.timeTo(memory.KeptUntil) < left
 	}
 	switch {
-	case len(old) == 0:
+	case len(old) == 0 || b.exceedsQuota(): // Such a mailbox would drop a page, and not take it again.
 	case adds && sizeOfParts(held) <= InlineLimit:
 		return held
 	case !b.olderThan(renewAfter, memory.GaveUpAt):

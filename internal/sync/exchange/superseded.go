@@ -57,9 +57,24 @@ func (b *Mailbox) takeOwnHead(s *wire.Slot) {
 	}
 }
 
-// absent returns the parts that the mailbox will still lack after a write's check-in.
+// absent returns the parts that the mailbox may still lack after a write's check-in. One that rides in the check-in is
+// among them, since a mailbox drops the old parts first, and may then turn the new away.
 func (b *Mailbox) absent(w Write) []*Part {
-	return slices.DeleteFunc(slices.Concat(w.Plan.Parts, w.Plan.Own), func(p *Part) bool { return b.Holds(p) || slices.Contains(w.Inline, p) })
+	absent := slices.DeleteFunc(slices.Concat(w.Plan.Parts, w.Plan.Own), func(p *Part) bool { return b.Holds(p) || slices.Contains(w.swapped, p) })
+	if b.exceedsQuota() {
+		absent = append(absent, slices.DeleteFunc(w.Plan.needed(), func(p *Part) bool { return slices.Contains(w.Plan.Parts, p) })...)
+	}
+	return absent
+}
+
+// exceedsQuota reports whether the quota has been lowered below what was called left here. The mailbox keeps what it has,
+// but takes nothing in its place, so the slot stands still until its readers have come or the promise has ended.
+func (b *Mailbox) exceedsQuota() bool {
+	held := 0
+	for _, size := range b.held {
+		held += size
+	}
+	return held > b.Quota && b.promise().At != 0
 }
 
 // keyOf returns the key of a part. One that the mailbox has whole stays under its key after a removal, since the removed
@@ -101,7 +116,7 @@ func (b *Mailbox) superseded(w Write) (kept []*leftPart) {
 		if slices.ContainsFunc(w.Plan.Parts, func(p *Part) bool { return p.ID == o.ID }) {
 			continue
 		}
-		supersedes := func(p *Part) bool { return p.supersedes(o) }
+		supersedes := func(p *Part) bool { return p.ID == o.ID || p.supersedes(o) }
 		awaited := !b.x.replica.Self().Paired() || slices.ContainsFunc(absent, supersedes)
 		if (awaited || b.outlastsSupplier(partID(o.key, o.ID), w.Plan) && slices.ContainsFunc(w.Plan.kept, supersedes)) && b.stillHolds(o) {
 			kept = append(kept, o)
@@ -133,6 +148,10 @@ func (b *Mailbox) spaceBeside(plan *Plan, counts func(*Part) bool) space {
 // Stage fits a write beside the superseded parts. What has no room yet is put off: each successor that arrives frees some.
 // If none has room, the first go with the check-in, which a mailbox applies in one step.
 func (b *Mailbox) Stage(w Write) Write {
+	if b.exceedsQuota() {
+		w.Due, w.Inline = slices.DeleteFunc(slices.Clone(w.Due), func(p *Part) bool { return !b.Holds(p) }), nil
+		return w
+	}
 	most := wire.MaxData - len(b.dismissed())*letters.UrgentLimit - b.replyBytes()
 	for swapped := w; ; {
 		kept := b.superseded(swapped)
@@ -140,12 +159,15 @@ func (b *Mailbox) Stage(w Write) Write {
 			return staged
 		}
 		next := slices.IndexFunc(w.Due, func(p *Part) bool {
-			return !b.Holds(p) && !slices.Contains(swapped.Inline, p) && slices.ContainsFunc(kept, p.supersedes)
+			return !b.Holds(p) && !slices.Contains(swapped.swapped, p) && slices.ContainsFunc(kept, p.supersedes)
 		})
 		if next < 0 {
 			return w
 		}
-		if swapped.Inline = append(slices.Clip(swapped.Inline), w.Due[next]); sizeOfParts(swapped.Inline) > most {
+		if swapped.swapped = append(slices.Clip(swapped.swapped), w.Due[next]); !slices.Contains(swapped.Inline, w.Due[next]) {
+			swapped.Inline = append(slices.Clip(swapped.Inline), w.Due[next])
+		}
+		if sizeOfParts(swapped.Inline) > most {
 			return w
 		}
 	}
@@ -178,7 +200,7 @@ func sizeOfParts(parts []*Part) (size int) {
 func (b *Mailbox) keepSuperseded(w Write, request *wire.CheckIn, letter *format.Letter, s *format.SignedStatement) {
 	left := b.spaceBeside(w.Plan, func(p *Part) bool { return b.Held(p) > 0 || slices.Contains(w.Due, p) })
 	for _, o := range b.superseded(w) {
-		if !left.take(o.Size) && b.x.replica.Self().Paired() { // Otherwise nothing new needs the room.
+		if !left.take(o.Size) && b.x.replica.Self().Paired() && !b.exceedsQuota() { // Otherwise nothing new needs the room.
 			if !letter.Complete {
 				letter.Until, b.memory().KeptUntil = 0, 0
 			}
