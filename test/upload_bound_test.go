@@ -109,14 +109,18 @@ func TestNoMailboxMakesADeviceUploadWithoutBound(t *testing.T) {
 	for seed := range uint64(3) {
 		fibs[fmt.Sprint("seed ", seed)] = func() fib { return atRandom(seed, forgetsWhenRead, holdsNothing, holdsHalf, callsItARead) }
 	}
+	syncs := func(w *world, d *device) { w.is(d.Sync(w.context(d)), keystead.ErrLocalOnly) }
 	for name, tell := range fibs {
 		for _, size := range []int{20, 200_000} {
-			subtest(t, fmt.Sprintf("%s, with %d bytes", name, size), func(t *testing.T) { testUploadsAreBounded(t, tell(), size) })
+			subtest(t, fmt.Sprintf("%s, with %d bytes", name, size), func(t *testing.T) { testUploadsAreBounded(t, tell(), size, syncs) })
 		}
 	}
+	subtest(t, "an edit follows", func(t *testing.T) {
+		testUploadsAreBounded(t, holdsNothing, 200_000, func(*world, *device) { time.Sleep(20 * time.Second) })
+	})
 }
 
-func testUploadsAreBounded(t *testing.T, tell fib, size int) {
+func testUploadsAreBounded(t *testing.T, tell fib, size int, then func(*world, *device)) {
 	w, mailbox := newWorld(t, 0, 0), new(fibber)
 	list := serverlist.List{Serial: 1, Relays: []wire.Server{w.serve(wire.Relay)}, Mailboxes: []wire.Server{w.serveWith(servercmd.Options{
 		Role: wire.Mailbox, WrapHandler: func(h server.Handler, _ ed25519.PrivateKey) server.Handler { mailbox.Handler = h; return mailbox },
@@ -138,10 +142,13 @@ func testUploadsAreBounded(t *testing.T, tell fib, size int) {
 		t.Fatalf("the mailbox was sent over %d bytes", bound)
 	}
 
-	// The owner's sync does not wait for the pause.
-	w.is(laptop.Sync(w.context(laptop)), keystead.ErrLocalOnly)
+	// Once the mailbox has mended, neither the owner's sync nor a new edit waits for the pause.
+	w.set(laptop, "mail", "new")
+	if then(w, laptop); mailbox.begin(nil, 0) == 0 {
+		t.Fatal("the mailbox has mended, and is sent nothing")
+	}
 	w.ok(laptop.Close())
 	w.reopen(phone)
 	w.ok(phone.Sync(w.context(phone)))
-	w.expect(phone, "bank", "new")
+	w.expect(phone, "mail", "new")
 }

@@ -40,6 +40,7 @@ type round struct {
 // Leave makes the next Flush send what was being put off, because the paths are about to close.
 func (s *Scheduler) Leave() {
 	s.round.hurry, s.links.Leaving = true, true
+	s.uploads.ResumeWithin(0)
 	s.downloads.KeepAt = min(s.downloads.KeepAt, s.clock.Now)
 	s.links.ReviewBoxes(0)
 }
@@ -48,7 +49,7 @@ func (s *Scheduler) Leave() {
 func (s *Scheduler) Refresh(hurry bool) {
 	s.round.newRound, s.round.hurry = true, s.round.hurry || hurry
 	if hurry {
-		s.uploads.ResumeAll()
+		s.uploads.ResumeWithin(0)
 	}
 }
 

@@ -21,7 +21,7 @@ func (ct *Contact) Overdue(p *peers.Peer) bool {
 // HasOnlyOldWord reports whether a peer's latest statement is itself older than its silence may be. An overdue peer
 // can have a fresh one, since devices that take turns answer only what the other said a turn ago.
 func (ct *Contact) HasOnlyOldWord(p *peers.Peer) bool {
-	age := max(ct.local.Since(p.Arrived).Abs(), ct.sinceStated(p).Abs())
+	age := max(ct.local.Since(p.Arrived), ct.sinceStated(p))
 	return age > peers.StaleAfter || breaksPromise(p, age)
 }
 

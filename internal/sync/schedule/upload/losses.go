@@ -28,14 +28,11 @@ func (up *Uploader) MindLosses(l *link.Link, f Facts) {
 	up.Pause(l, f)
 }
 
-// ResumeAll ends the pauses for losses, since the owner has asked for a sync. The next loss brings them back.
-func (up *Uploader) ResumeAll() {
+// ResumeWithin cuts every pause short, for something that the owner has done. No mailbox can cause that, and its next loss or refusal brings its pause back.
+func (up *Uploader) ResumeWithin(d time.Duration) {
 	for _, l := range up.links.All {
-		if l.Losses.At <= up.clock.Now {
-			continue
-		}
-		if l.Losses.At = up.clock.Now; l.Box != nil {
-			l.Box.Pause.At = up.clock.Now
+		if l.Losses.At = min(l.Losses.At, up.clock.Now+d); l.Box != nil {
+			l.Box.Pause.At = min(l.Box.Pause.At, up.clock.Now+d)
 		}
 	}
 }
