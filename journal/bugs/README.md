@@ -8,6 +8,7 @@ The letter gives the kind: **L** lost data or a false "synced", **S** security, 
 
 ## Open
 
+- [A device that seldom gets its processor leaves silent servers late](a-throttled-device-leaves-silent-servers-late.md)
 - [An attachment fills a phone's disk](an-attachment-fills-a-phones-disk.md)
 - [Left edits that the random check still sees lost or missed](left-edits-that-are-still-missed.md)
 - [Six faults that the manual had filed as limits](C3-faults-that-were-filed-as-limits.md)
@@ -43,7 +44,6 @@ The letter gives the kind: **L** lost data or a false "synced", **S** security, 
 - [With fourteen mailboxes and faulty datagrams, a device can pass the idle budget](untraced-chatter-on-fourteen-mailboxes.md)
 - [Scripts in which devices do not settle in time](untraced-scripts-that-do-not-settle.md)
 - [Two rare ends of a recovery fail the simulator's checks](two-rare-ends-of-a-recovery.md)
-- [20,000 devices that return at once on one machine are later than with 0.7.0](a-week-offline-overloads-more-than-before.md)
 - [A purged login comes back with the next CSV file](a-purged-row-comes-back.md)
 - [Three nuisances of git's helper](three-nuisances-of-gits-helper.md)
 
@@ -71,10 +71,13 @@ Each of these has the argument why no program could do better, a second reading 
 
 ## Fixed
 
+- [A mailbox that ran short of room lost an edit that had been called left](a-mailbox-short-of-room-loses-a-left-edit.md)
 - [A move forgot a missing attachment, and a second one split the vault](a-move-forgets-an-attachment-or-splits-the-vault.md)
 - [After a recovery, a newcomer doubted a sleeping peer for no reason](a-swept-strangers-slot-passes-for-a-sleepers.md)
 - [A thief shed the blame by removing his earlier keys](a-thief-sheds-his-earlier-keys.md)
 - [A thief's edits were held again after the owner had discarded them](a-thiefs-edits-are-held-again-after-a-discard.md)
+- [20,000 devices that return at once on one machine were later than with 0.7.0](a-week-offline-overloads-more-than-before.md)
+- [A failure from hours ago put the usual relay behind every untried path](an-old-failure-outranks-the-usual-relay.md)
 - [A lost device's slot counted as read past a bound, or after a week](an-unfinished-reading-counts-as-read.md)
 - [A left edit was lost if every remaining device was newer than it](a-newcomer-cannot-open-a-lost-devices-slot.md)
 - [A lost device's attachment was given up on a tight disk](a-lost-devices-attachment-is-given-up-on-a-tight-disk.md)

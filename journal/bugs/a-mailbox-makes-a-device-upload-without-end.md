@@ -19,6 +19,7 @@ State: fixed
 | Excuse a loss under a new incarnation | No. A mailbox chooses its own incarnation |
 | **Count what was confirmed and then lost, and let the pause grow with its size** | Taken |
 
-**Cost.** A mailbox that has lost a large backlog many times over, and then mends, waits up to as long again for it, unless the owner syncs. The other mailboxes are not held up.
+**Cost.** A mailbox that has lost a large backlog many times over, and then mends, waits up to as long again for it, unless the owner saves, syncs or stops the device. The other mailboxes are not held up.
+At first only a `sync` ended the pause. A model tester wiped an honest mailbox seven times, and a new password was then not left there in 40 s, nor at a clean stop. An edit now cuts the pause to 13 s, so a liar can draw one more upload for each.
 
 **What stays.** A mailbox that says that it is full is offered up to 64 kB every 26 s while an edit is local-only, as an honest full one is.

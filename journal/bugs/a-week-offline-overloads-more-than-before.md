@@ -1,12 +1,13 @@
-# 20,000 devices that return at once on one machine are later than with 0.7.0
+# 20,000 devices that return at once on one machine were later than with 0.7.0
 
-State: open
+State: fixed
 
-**Found by** `lab/workloads/offline-week.json` on an idle machine with 32 cores, which its devices and servers fill.
+**Found by** `lab/workloads/offline-week.json` on a machine with 32 cores, which its devices and servers fill.
 
-**How it shows.** The p99 of a return is 29 s, where 0.7.0 had 10 and no violation. 294 edits missed the 30 seconds, and two forks were not flagged in time. Every edit arrived.
-In a worse run of an earlier commit, the checker also found forgeries of which no rejection was logged in time. In those that we read, the fork was flagged, 5 to 10 s late.
+**How it showed.** The p99 of a return was 29 to 47 s, with 296 to 4,402 violations, where 0.7.0 had 10 s and none. On a busy host, up to 35,860 deliveries were still undone at the end. Some forks were flagged 5 to 10 s late.
 
-**Cause.** A return costs a tenth more, and when answers are late the hunt for an absent peer's deposit adds reads and dials. [The journal](../a-return-cost-twice-as-much.md) has what was tried, and the part that is fixed.
+**Cause.** Each device returned in the middle of a probe of the outer mailboxes, whose handshakes went ahead of the relays. And timeouts counted the time that an answer lay in the device's own queue. We first [blamed the hunt](../a-return-cost-twice-as-much.md), which was wrong.
 
-**Test.** None but that workload, which needs the whole machine.
+**Fix.** A probe ends once it has failed everywhere, and [a wait is counted in turns on the processor](../starved-devices.md). Three runs then had no violation, and a p99 of 8.7 to 9.6 s. That entry has the options and the costs.
+
+**Tests.** The scenario `a-short-outage-ends-with-no-outer-dials`, which 0.8.0 fails, and the tests of `host/stall`. Only the workload shows the whole.
