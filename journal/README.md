@@ -157,6 +157,7 @@ To understand today's design, start with these:
 | | [rules-for-filling](rules-for-filling.md) | keeping each product's rules against filling |
 | | [a-later-export](a-later-export.md) | what a second import may change |
 | | [items-kept-whole](items-kept-whole.md) | importing a login whole; edits that cross; who becomes a twin |
+| | [copies-keep-their-sight](copies-keep-their-sight.md) | pairing secrets after a move, a follower or an undone purge |
 | Testing | [simulator](simulator.md) †, [simulated-links](simulated-links.md), [simulated-turns](simulated-turns.md), [long-runs](long-runs.md) | the simulator, and what it found |
 | | [checking-left-edits](checking-left-edits.md) | holding each `sync` to its word "left", and what that finds |
 | | [a-model-of-every-command](a-model-of-every-command.md) | judging the merge by a model that shares none of it |
