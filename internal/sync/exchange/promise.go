@@ -121,7 +121,7 @@ func (b *Mailbox) NoteWhole(w Write) {
 
 // filesLastUntil returns when the first of some attachments expires, or 0 if that is not known.
 func (b *Mailbox) filesLastUntil(files []*Part) int64 {
-	if len(b.undated(files)) > 0 {
+	if len(b.undated(files)) > 0 || b.x.missesOwnFiles() {
 		return 0
 	}
 	until := expiry(b.x.replica.Now())
@@ -129,6 +129,19 @@ func (b *Mailbox) filesLastUntil(files []*Part) int64 {
 		until = min(until, expiry(b.dateOf(p)))
 	}
 	return until
+}
+
+// missesOwnFiles reports whether a peer lacks a chunk that this device has attached, and no longer has. No plan has such a chunk.
+func (x *Exchange) missesOwnFiles() bool {
+	r := x.replica
+	return len(r.Chunks.Missing()) > 0 && slices.ContainsFunc(r.Graph().Chain(r.ID()), func(n *history.Node) bool {
+		return slices.ContainsFunc(n.Chunks, func(h format.Hash) bool {
+			lacks := func(p *replica.Peer) bool {
+				return slices.Contains(p.Wants, h) || history.TopOf(p.Frontier, r.ID()) < n.Seq
+			}
+			return r.Chunks.Misses(h) && slices.ContainsFunc(r.Peers.All(), lacks)
+		})
+	})
 }
 
 // hasPages reports whether the mailbox has the pages of a write, in this device's slot or in one that it rests on.

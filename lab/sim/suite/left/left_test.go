@@ -16,7 +16,7 @@ import (
 const stories = 100
 
 // open are the stories that meet an open bug, with the script in lab/sim/known that shows it.
-var open = map[uint64]string{91: "restored-on-a-tight-disk-loses-its-file"}
+var open = map[uint64]string{}
 
 func TestNoLeftEditIsLostOrMissed(t *testing.T) {
 	testrun.Long(t)
