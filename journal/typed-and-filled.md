@@ -26,3 +26,13 @@ They were judged against the tester's forms by reading, and not built. There are
 ## What stays a guess
 
 Two steps whose fields have the same names, labels, placeholders and lengths look like two tries. The card keeps the last three earlier passwords under "Show the password".
+
+## What the first version got wrong
+
+A model tester who had not written it found three faults.
+
+| Steps | What happened | Now |
+|---|---|---|
+| A field that is not plainly for the name has bob's, and the owner chooses ann | The form kept bob, with ann's password, and "Update bob" had no warning | A name that is another account's is replaced. A filled password that is sent under another name is offered with a warning |
+| The hint of the field for a new password says "Must differ from your current password" | The field was taken for the old one | A hint that compares does not count |
+| A form is reset, and a text field with the password's `name` asks for a code | The code replaced the password | Only a field that was never used is followed by its name |

@@ -64,6 +64,11 @@ var savings = map[string]trial{
 		posted(`<p><input id=other type=password>` + strings.Replace(passwordBox, "name=", "name=confirm_", 1) + sendButton),
 		"other=after,password<Fill in ann,send,?Welcome", "ann:after(several)",
 	},
+	"code-next": {
+		staying(nameBox+`<p id=box><input id=password name=passcode type=password></p>`, `reset(); box.innerHTML = '<input id=second name=passcode>'`),
+		"user=bob,password=typed,send,second=123456,send", "bob:typed",
+	},
+	"renamed": {posted(nameBox + `<p style="height:40px">` + passwordBox + sendButton), "password<Fill in ann,user=e,send,?Welcome", "anne:secret(another)"},
 	"refused": {staying(boxes, `password.value = ''`), "user=ann,password=wrong,send,password<Fill in ann,send", ""},
 	"filled":  {posted(changeBoxes + sendButton), "old<Fill in ann,new=after,again=after,send,?Welcome", "ann:after"},
 	"hidden":  {posted(`<input hidden autocomplete=username value=cy>` + passwordBox + sendButton), "password=typed,send,?Welcome", "cy:typed"},
@@ -74,6 +79,11 @@ var savings = map[string]trial{
 var fillings = map[string]trial{
 	"new-address": {posted(`<p><input id=other name=new_email type=email>` + passwordBox), "other=a@new.test,password<Fill in ann", "a@new.test,secret"},
 	"plain-words": {posted(`<p><input placeholder="Use your e-mail to log in">` + passwordBox), "password<Fill in ann", "ann,secret"},
+	"remembered":  {posted(`<p><input name=name value=bob>` + passwordBox), "password<Fill in ann", "ann,secret"},
+	"hinted": {
+		posted(`<p><input type=password autocomplete=current-password><p><input id=b type=password placeholder="Must differ from your current password">`),
+		"b<Make a new password", ",*",
+	},
 	"mail-server": {posted(`<p><input id=other type=password>` + passwordBox), "other=mail,password<Fill in ann", "mail,secret"},
 	"folded":      {posted(nameBox + `<div style="height:0;overflow:hidden"><input type=password></div>` + passwordBox), "user<Fill in ann", "ann,,secret"},
 	"all-new": {
@@ -102,6 +112,9 @@ func (s *surfer) play(name string, t trial) (site string) {
 	site = "http://" + name + ".test"
 	if strings.Contains(t.steps, "Fill in ann") {
 		s.addLogin(name, site, "ann", "secret")
+	}
+	if strings.Contains(t.page, "value=bob") {
+		s.addLogin(name+" too", site, "bob", "another")
 	}
 	s.visit(site + "/")
 	for step := range strings.SplitSeq(t.steps, ",") {
@@ -132,7 +145,7 @@ func (s *surfer) kept(site string) string {
 	return s.until(fmt.Sprintf(`const { unsaved } = await (globalThis.browser ?? chrome).storage.session.get("unsaved");
 		const here = unsaved.filter((u) => u.password && u.address.startsWith(%q));
 		if (here.pop().login !== "z") throw new Error("the last has not come");
-		return here.map((u) => u.login + (u.guessed ? "?:" : ":") + u.password + (/page|several/.test(u.source) ? "(" + u.source + ")" : "")).join(" ")`, site))
+		return here.map((u) => u.login + (u.guessed ? "?:" : ":") + u.password + (/page|several|another/.test(u.source) ? "(" + u.source + ")" : "")).join(" ")`, site))
 }
 
 // inNewTab has the steps use a tab of their own, whose waiting logins go with it.

@@ -32,7 +32,8 @@ export function fillCard({ wants, within, fill: give }, { list, may_lack, left_o
     const { login, password, code } = await call("site-fill", { address, choice });
     // A draft goes where a new password does, and still needs saving.
     const secret = choice.draft ? { generated: password } : { password, account: login };
-    await give(codeOnly ? { code } : { login: wants.login ? login : "", ...(wants.password && secret) });
+    const rival = list?.some((other) => !other.draft && other.login === wants.typedLogin) ? wants.typedLogin : "";
+    await give(codeOnly ? { code } : { login: wants.login ? login : "", rival, ...(wants.password && secret) });
     await done();
   }
   async function generate() {
@@ -58,7 +59,9 @@ export function fillCard({ wants, within, fill: give }, { list, may_lack, left_o
   );
 }
 
+/** @type {Partial<Record<Typed["source"], string>>} */
 const sources = {
+  another: "You filled in this password from another account's login. Save it only if it is this one's too.",
   page: "The page or another program put this password in the form. Look at it before you save it.",
   several: "The form had several masked fields, so this may not be the account's password. Look at it before you save it.",
 };
@@ -114,7 +117,7 @@ export function saveCard({ address, login, password, guessed, source, hasRival, 
   return card(
     h("h2", {}, "A login for ", siteOf(address)),
     hasRival && note("warning", "Another password was typed for this account too. Look at this one before you save it."),
-    (source === "page" || source === "several") && note("warning", sources[source]),
+    sources[source] && note("warning", sources[source]),
     field("User name", name),
     h(
       "details",

@@ -15,6 +15,8 @@ const fields = (() => {
   const seenAsPassword = new WeakSet();
   /** Or it may have put a new element in place of the last that was in use. @type {HTMLInputElement[]} */
   let lastMasked = [];
+  /** A field that takes the place of one of these, once that is empty again, is for the next step. @type {WeakSet<HTMLInputElement>} */
+  const wasUsed = new WeakSet();
 
   /** @param {HTMLInputElement} box @param {string} word */
   const isFor = (box, word) => (box.getAttribute("autocomplete") ?? "").toLowerCase().split(/\s+/).includes(word);
@@ -25,13 +27,14 @@ const fields = (() => {
 
   /** @param {HTMLInputElement} box @param {HTMLInputElement} old */
   const standsFor = (box, old) =>
-    box.type === "text" && !old.checkVisibility() && (old.value ? box.value === old.value : !!old.name && box.name === old.name);
+    box.type === "text" && !old.checkVisibility() && (old.value ? box.value === old.value : !wasUsed.has(old) && !!old.name && box.name === old.name);
 
   /** Notes the masked fields near a tap, which may be about to show them. @param {Element} tapped */
   function noteMasked(tapped) {
     const root = /** @type {ParentNode} */ (Node.prototype.getRootNode.call(tapped));
     const masked = [...root.querySelectorAll("input")].filter((box) => isPassword(box) && box.checkVisibility());
     if (masked.length) lastMasked = masked;
+    for (const box of masked) if (box.value) wasUsed.add(box);
   }
 
   /** @param {HTMLInputElement} box */
@@ -51,8 +54,14 @@ const fields = (() => {
     return plain.length ? plain : masked;
   }
 
-  /** The names that ASP.NET gives have "PlaceHolder". @param {HTMLInputElement} box */
-  const isOld = (box) => isFor(box, "current-password") || isNamed(box, /(?<!h)old|current/i);
+  /** The names that ASP.NET gives have "PlaceHolder". */
+  const oldNames = /(?<!h)old|current/i;
+
+  /** A hint for a new password may speak of the old one too. @param {HTMLInputElement} box */
+  function isOld(box) {
+    if (isFor(box, "current-password") || oldNames.test(`${box.name} ${box.id}`)) return true;
+    return [box.placeholder, box.ariaLabel ?? ""].some((hint) => oldNames.test(hint) && !/new|differ|same|not|other than/i.test(hint));
+  }
 
   /** @param {HTMLInputElement} box */
   const isLogin = (box) => isText(box) && (isFor(box, "username") || box.type === "email" || isNamed(box, /user|login|e.?mail|account|identifier/i));

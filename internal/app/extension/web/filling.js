@@ -20,10 +20,10 @@ const filling = (() => {
   /** @param {HTMLInputElement} box */
   const isOwners = (box) => typed.entryOf(box)?.by === "owner" && !box.matches(":autofill");
 
-  /** Whether the field for a name takes it, although another was tapped. @param {HTMLInputElement} box @param {string} name */
-  function takesName(box, name) {
+  /** Whether the field for a name takes it, although another was tapped. @param {HTMLInputElement} box @param {string} name @param {string} rival */
+  function takesName(box, name, rival) {
     if (fields.isSubject(box)) return false;
-    if (fields.isPlainlyName(box) || name.toLowerCase().startsWith(box.value.toLowerCase())) return true;
+    if (fields.isPlainlyName(box) || box.value === rival || name.toLowerCase().startsWith(box.value.toLowerCase())) return true;
     return typed.entryOf(box)?.by === "vault" || (fields.namesAccount(box) && !isOwners(box));
   }
 
@@ -45,9 +45,9 @@ const filling = (() => {
   }
 
   /** Reports whether anything was filled in. @param {Fields} of @param {HTMLInputElement | undefined} tapped @param {Values} values */
-  function fill(of, tapped, { login = "", account, password, code = "", generated }) {
+  function fill(of, tapped, { login = "", rival = "", account, password, code = "", generated }) {
     const [present, fresh] = [forPassword(of, tapped), forGenerated(of, tapped)];
-    const named = !!of.login && (of.login === tapped || !of.passwords.length || takesName(of.login, login)) && put(of.login, login);
+    const named = !!of.login && (of.login === tapped || !of.passwords.length || takesName(of.login, login, rival)) && put(of.login, login);
     return [
       password ? put(present, password, "vault", account) : named,
       ...fresh.map((box) => put(box, generated, "generator")),

@@ -66,7 +66,8 @@ const typed = (() => {
       const isRenamed = !!account.login && noted.has(text) && noted.get(text) !== account.login;
       if (!isChanged && !isRenamed) continue;
       const form = about(from).form + (from === box ? "" : of.passwords.indexOf(from));
-      logins.push({ ...about(), form, password: isKnown ? "" : text, source: isKnown ? "vault" : isSure ? "owner" : "several" });
+      const source = by === "vault" ? (isKnown ? "vault" : "another") : isSure ? "owner" : "several";
+      logins.push({ ...about(), form, password: isKnown ? "" : text, source });
     }
     // A site may have a generator or a keypad of its own, and another program may have filled in the form.
     const shown = fields.typedPassword(of);
