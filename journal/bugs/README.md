@@ -8,6 +8,7 @@ The letter gives the kind: **L** lost data or a false "synced", **S** security, 
 
 ## Open
 
+- [A removed device can still use the server of `daemon --serve`](a-removed-device-keeps-the-home-servers-token.md)
 - [A device that seldom gets its processor leaves silent servers late](a-throttled-device-leaves-silent-servers-late.md)
 - [An attachment fills a phone's disk](an-attachment-fills-a-phones-disk.md)
 - [Left edits that the random check still sees lost or missed](left-edits-that-are-still-missed.md)
