@@ -18,6 +18,9 @@ The old servers' slots carry the later `servers` acts, and state their writer's 
 **What failed on the way.** The first version asked the roster whether the lost device's offer counts. A removal lists only acts of membership, so it never did: the server was read if it was up, and not missed if it was down.
 The tests had it up. The simulator's `--left` found that in two of its first 400 seeds.
 
+A model tester then lost an edit by a backup, `renew`, `servers set` and the loss of every device. The only word of the new servers was in copies that the paper key had to open, and what those named was dropped with the sweep that the second recovery replaced.
+It is now kept, and those writers do not yet count as read. So the paper key is needed once more, for the copies from the new servers. The scenario `the-paper-key-follows-a-copy-to-later-servers` failed before.
+
 **Tests.** `TestARemoverReadsEverySite`, `TestARemoverNeedsTheOnlyServerThatTheLostDeviceOffered`, `TestALostDevicesEditionOutlastsLaterOnes`, `TestEmptiedMailboxesDoNotSpeakForALostDevice` and `TestTooManySitesAreADoubt` failed before. So did the scenarios `a-recovery-follows-a-later-list` and `a-recovery-awaits-the-writers-edition`, which are from `--left`.
 
 **Cost.** If the only server went with the lost device, `sync` fails until the week is over or the owner gives those edits up.

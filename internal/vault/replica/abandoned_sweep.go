@@ -24,7 +24,7 @@ func (r *Replica) takeLost(a *servers.Abandoned, writer format.DeviceID, all []*
 			r.places.Charge(a, writer, servers.Share{Bytes: rev.Raw.Size(), Revisions: 1})
 		}
 		if (rev.Kind == format.Servers || rev.Kind == format.Serve) && r.gate.AuthenticWith(a.Heirs, rev) == nil {
-			r.places.FollowServers(a, rev)
+			r.places.FollowServers(rev)
 		}
 		if rev.Kind == format.Remove && r.trust.Get(rev.Hash) == nil && r.gate.AuthenticWith(a.Heirs, rev) == nil {
 			r.places.FollowRemoval(rev)

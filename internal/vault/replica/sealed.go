@@ -50,6 +50,7 @@ func (r *Replica) openSealed(paper *crypt.Device) {
 		}
 	}
 	var unopened []*servers.Sealed
+	hasLed := r.places.WatchLeads()
 	read, cut := map[*servers.Sealed]bool{}, map[format.PublicKey]bool{}
 	for _, s := range copies {
 		m := heads[s]
@@ -63,6 +64,7 @@ func (r *Replica) openSealed(paper *crypt.Device) {
 			unopened = append(unopened, s)
 			continue
 		}
+		r.places.FollowEdition(m.Stated)
 		r.takeLost(a, m.Sender.ID, slices.Concat(m.ParsedActs, m.ParsedRevisions))
 		whole := r.readParts(a, s, m)
 		if read[s] = s.IsWhole() || !r.places.IsCopying(); read[s] {
@@ -81,7 +83,8 @@ func (r *Replica) openSealed(paper *crypt.Device) {
 		if read[s] && cut[s.Writer] {
 			r.places.NoteBound()
 		}
-		if read[s] && !slices.ContainsFunc(r.places.Sealed(), func(o *servers.Sealed) bool { return o.Writer == s.Writer }) {
+		// If the copies have named further servers, their writers may have later slots there.
+		if read[s] && !hasLed() && !slices.ContainsFunc(r.places.Sealed(), func(o *servers.Sealed) bool { return o.Writer == s.Writer }) {
 			r.places.NoteHeard(s.Writer, heads[s].Stated.Counter) // The recovery's own sweep must not copy the slot again.
 		}
 	}

@@ -35,12 +35,13 @@ type Lead struct {
 
 // takesLeads is false for a device that has kept up. It has no need to open a server that a thief may have named.
 func (a *Abandoned) takesLeads() bool {
-	return a.Lost && !a.GivenUp && (a.Writer != format.DeviceID{} || a.Own)
+	return !a.GivenUp && (a.Writer != format.DeviceID{} || a.Own)
 }
 
 // FollowServers adds the site of a Servers or Serve act that a swept slot has. Nothing else is taken from it, since a thief may have signed it.
-func (pl *Places) FollowServers(a *Abandoned, act *format.Revision) {
-	if !a.takesLeads() || a.Leads.TooMany || slices.ContainsFunc(a.Leads.Lists, func(l Lead) bool { return l.Act == act.Hash }) {
+func (pl *Places) FollowServers(act *format.Revision) {
+	a := pl.sweep()
+	if a == nil || !a.takesLeads() || a.Leads.TooMany || slices.ContainsFunc(a.Leads.Lists, func(l Lead) bool { return l.Act == act.Hash }) {
 		return
 	}
 	list, err := serverlist.ParseWritten(act.Raw.Body)
@@ -63,9 +64,9 @@ const mailboxesOfASite = 6
 
 // FollowEdition takes the edition that a swept slot states. Until this device has one as late, it cannot name every site:
 // even beside anchors, attachments lie only in the six of their author's edition.
-func (pl *Places) FollowEdition(a *Abandoned, s *format.SignedStatement) {
-	own := pl.editions.Serial()
-	if own == 0 || a.GivenUp || s.Edition <= max(own, a.Leads.Edition) {
+func (pl *Places) FollowEdition(s *format.SignedStatement) {
+	a, own := pl.sweep(), pl.editions.Serial()
+	if a == nil || own == 0 || a.GivenUp || s.Edition <= max(own, a.Leads.Edition) {
 		return
 	}
 	// Another list's serials say nothing of this one's.
@@ -83,6 +84,16 @@ func (pl *Places) AwaitsEdition() bool {
 
 func (pl *Places) lacksEditionFor(a *Abandoned) bool {
 	return a.Leads.EditionOf == pl.editions.Current().Act && a.Leads.Edition > pl.editions.Serial()
+}
+
+// WatchLeads returns a test of whether the sweep has taken any further one since.
+func (pl *Places) WatchLeads() func() bool {
+	a := pl.sweep()
+	if a == nil {
+		return func() bool { return false }
+	}
+	before := a.Leads
+	return func() bool { return len(a.Leads.Lists) != len(before.Lists) || a.Leads.Edition != before.Edition }
 }
 
 // reopen follows word of a further site.
