@@ -46,6 +46,7 @@ To understand today's design, start with these:
 | | [a-stored-standing-for-copies](a-stored-standing-for-copies.md) | telling a copied folder from a restored one |
 | | [a-slot-is-left-only-when-all-is-kept](a-slot-is-left-only-when-all-is-kept.md) | what a restored device does with the edits in its own mailbox slots |
 | | [own-slots](own-slots.md) | why a device reads its own slots before it leaves them, whatever its disk says |
+| | [a-confirmed-page-stays](a-confirmed-page-stays.md) | why a left edit stays in its slot after all have confirmed it, and what that costs |
 | | [a-restore-needs-no-new-keys](a-restore-needs-no-new-keys.md) | why a restore is cured by syncing and an acknowledgement |
 | | [silence-means-no](silence-means-no.md) | who may answer for the owner |
 | | [a-browsers-word](a-browsers-word.md) | what a device in a browser counts for |

@@ -16,7 +16,7 @@
 | Store the edit, and write over the slot | A second restore loses it. A draft did that for a locked device, and lost one edit in 86 runs |
 | Hold an edit of earlier keys, and leave its slot unread until the parents come | Each `sync` held it again and exited 4, also after `held accept` |
 | A new identity for each start | A disk that is put back cannot know it, so each command would need one, and a box has 64 slots |
-| Keep confirmed edits in the slot too | Not tried. It would narrow the limit below, and make every deposit as large as a week's edits |
+| Keep confirmed edits in the slot too | Not tried then. [It has since been done](a-confirmed-page-stays.md), which narrows the limit below to edits that were not left in the last week |
 
 **Numbers.** A harness has real devices take turns through one to seven mailboxes for 30 turns, while servers die and disks are put back. These rows are from an earlier study by a model:
 

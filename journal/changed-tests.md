@@ -1561,3 +1561,4 @@ These await a second reader. [Importing a login whole](items-kept-whole.md) has 
 | `saveAndMeet`, `TestExactlyTheUnseenValuesSurvive`, `TestWhatAFollowerBringsReplacesOnlyWhatItSaw` | Their twins begin with no user name, as those of 0.8.0 did. They expect the same | Two accounts no longer become twins |
 | `TestAnAutofillCopyHasNothingThatARuleLimits` | A pattern must be named, and a card with an address be there | Those omissions were bugs |
 | `TestCSVKeepsAOneTimeAddressAsItIs`, `TestUnknownCSVIsReadByItsNames`, the importer's fixtures | A seventh column, an address with a dot, new warnings, and a record for CXF's second login | The formats' fixes |
+| The transcripts `restored_offline`, `restored_needs_no_keys` and `copy_ahead_offline`, and `TestARenewalEndsTheDoubtOfATwinThatIsAhead` | They expect the doubt `own-slots` too, and end it on the owner's word | No mailbox answers in them, and a peer's answer no longer stands in for one |

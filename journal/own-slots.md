@@ -9,6 +9,8 @@ Testers showed on the real programs that such a device then abandoned those slot
 |---|---|
 | A check-in | the same connection's read. A slot whose counter the device cannot account for is fetched first, and [a renewal accounts for none](bugs/a-copys-renewal-hides-a-left-edit.md) |
 | `retire`, `paper-key replace`, `join --follow` | the latest round, which must have read enough of every present site. [Otherwise they refuse](bugs/a-move-abandons-its-own-slot.md) |
+| `servers set`, an edition, an offer | nothing: a device that has not read the earlier mailboxes since it started [goes back to them](bugs/new-servers-abandon-an-unread-slot.md) |
+| A peer passes over a slot by its counter | [the writer's word](bugs/a-peer-passes-over-a-slot-by-its-counter.md) that it has read its slots since it started |
 | `renew`, `recover`, pairing again | nothing: the device keeps its earlier key for a week, and reads those slots afterwards |
 
 | Option for a move | Why not, by reasoning |
@@ -17,4 +19,6 @@ Testers showed on the real programs that such a device then abandoned those slot
 | Warn, as a follower did | The edit is lost all the same |
 | Let the new vault read the old one's slots later | It would need the old vault's keys and history, beside its own, for a week |
 
-**The limit.** Such a device cannot tell itself from one that was never put back. So while its mailboxes are away and a peer answers, its `sync` succeeds without the edit. It could refuse only by failing every `sync` that reaches no mailbox.
+A device that does know of its restore [is in doubt](bugs/a-peers-answer-ends-the-doubt-of-unread-slots.md) until it has read them.
+
+**The limit.** A disk that is put back whole cannot tell itself from one that was never put back. So while its mailboxes are away and a peer answers, its `sync` succeeds without the edit. It could refuse only by failing every `sync` that reaches no mailbox.

@@ -72,8 +72,13 @@ Each of these has the argument why no program could do better, a second reading 
 
 ## Fixed
 
+- [A left edit is lost if all who confirmed it are put back](a-confirmed-edit-dies-with-its-holders.md)
 - [A mailbox that ran short of room lost an edit that had been called left](a-mailbox-short-of-room-loses-a-left-edit.md)
 - [A move forgot a missing attachment, and a second one split the vault](a-move-forgets-an-attachment-or-splits-the-vault.md)
+- [A peer passes over a left edit, since its restored author has counted past it](a-peer-passes-over-a-slot-by-its-counter.md)
+- [A peer's answer ends a restored device's doubt, though its slots are unread](a-peers-answer-ends-the-doubt-of-unread-slots.md)
+- [A restored device is left with no peer, and never catches up by mailbox](a-restored-device-is-left-with-no-peer.md)
+- [A restored device loses a left file on a tight disk, or calls one left that it lacks](a-restored-device-loses-a-file-on-a-tight-disk.md)
 - [After a recovery, a newcomer doubted a sleeping peer for no reason](a-swept-strangers-slot-passes-for-a-sleepers.md)
 - [A thief shed the blame by removing his earlier keys](a-thief-sheds-his-earlier-keys.md)
 - [A thief's edits were held again after the owner had discarded them](a-thiefs-edits-are-held-again-after-a-discard.md)
@@ -82,6 +87,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [A lost device's slot counted as read past a bound, or after a week](an-unfinished-reading-counts-as-read.md)
 - [A left edit was lost if every remaining device was newer than it](a-newcomer-cannot-open-a-lost-devices-slot.md)
 - [A lost device's attachment was given up on a tight disk](a-lost-devices-attachment-is-given-up-on-a-tight-disk.md)
+- [New servers abandon a restored device's unread slot](new-servers-abandon-an-unread-slot.md)
 - [Short syncs never finished reading a lost device's slot](short-syncs-never-finish-a-lost-devices-slot.md)
 - [After any removal, an older backup could not open a left edit](a-left-edits-grant-is-in-no-slot.md)
 - [A recovery never read the devices that its backup lacks](a-recovery-misses-devices-that-its-backup-lacks.md)

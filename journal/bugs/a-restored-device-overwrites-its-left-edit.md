@@ -19,6 +19,6 @@ And the wait for the parent ended after seven days by the clock, at the first pe
 A head that offers parts is now sealed to the paper key too, for 48 bytes. Sealing it to the device itself would have made it look like a running copy's letter. Refusing to write would have let one bad head close the mailbox for a week.
 The two scenarios `a-disk-that-has-forgotten-every-peer-...` failed 5 seeds of 5 before.
 
-**What is left.** A device that knows of no peer holds such an edit, and has nobody to deposit it for. If it is put back again before it meets one, the edit is lost, as any local-only one is.
+**What is left.** A device that knows of no peer holds such an edit, and has nobody to deposit it for. If it is put back again before it meets one, the edit is lost, as any local-only one is. [That has since been mended](a-confirmed-edit-dies-with-its-holders.md).
 
 **Tests.** `a-left-edit-whose-parent-only-a-peer-has`, and the other scenarios named `a-parked-edit-...`. Each failed before.

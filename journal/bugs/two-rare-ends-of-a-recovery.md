@@ -26,4 +26,6 @@ A value that was put in the given-up edit was held, and applied once a removed d
 
 **What to do.** Acknowledge the alarm, or approve the suspended device. Each ended the wait in the shrunk script, and three hours did not.
 
+**What failed.** [Letting one peer's answer end the wait](../../lab/trials/one-answer-ends-a-restore.patch) passes this script in 10 seeds of 10. But `paired-after-mailboxes-showed-no-restore` then fails 3 of 3: a device stops counting as restored without an edit that another peer has. It does not mend [the peer that stays local-only](a-restored-devices-wait-keeps-its-peer-local-only.md) either. So the wait stays.
+
 **Test.** `known/restored-device-awaits-keys-that-are-suspended`, expected to fail. It does in 10 seeds of 10.
