@@ -84,6 +84,10 @@ var fillings = map[string]trial{
 		posted(`<p><input type=password autocomplete=current-password><p><input id=b type=password placeholder="Must differ from your current password">`),
 		"b<Make a new password", ",*",
 	},
+	"marked": {
+		posted(passwordBox + `<p><input id=b type=password autocomplete=new-password placeholder="Never reuse an old password">`),
+		"b<Make a new password", ",*",
+	},
 	"mail-server": {posted(`<p><input id=other type=password>` + passwordBox), "other=mail,password<Fill in ann", "mail,secret"},
 	"folded":      {posted(nameBox + `<div style="height:0;overflow:hidden"><input type=password></div>` + passwordBox), "user<Fill in ann", "ann,,secret"},
 	"all-new": {

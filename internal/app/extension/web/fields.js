@@ -60,7 +60,9 @@ const fields = (() => {
   /** A hint for a new password may speak of the old one too. @param {HTMLInputElement} box */
   function isOld(box) {
     if (isFor(box, "current-password") || oldNames.test(`${box.name} ${box.id}`)) return true;
-    return [box.placeholder, box.ariaLabel ?? ""].some((hint) => oldNames.test(hint) && !/new|differ|same|not|other than/i.test(hint));
+    const hints = [box.placeholder, box.ariaLabel ?? ""];
+    if (isFor(box, "new-password")) return hints.some((hint) => /^(enter )?(your )?(old|current)\b/i.test(hint));
+    return hints.some((hint) => oldNames.test(hint) && !/new|differ|same|not|other than/i.test(hint));
   }
 
   /** @param {HTMLInputElement} box */
