@@ -20,8 +20,8 @@ type crossing struct {
 	writes Heads
 	// notes are those of KeyCrossed. A move and a purge of the history forget who had seen what, so they write down the pairs that had crossed.
 	notes Heads
-	// undos has the edits that put earlier values back.
-	undos map[uint64]bool
+	// repeats has the edits that write earlier values again, and say nothing of what goes together: undos, and refusals of a file.
+	repeats map[uint64]bool
 	// copied is set if a note says what the authors of some copies had seen.
 	copied *branches
 }
@@ -36,10 +36,11 @@ func (s *State) crossingOf(r *Merged) (x crossing, ok bool) {
 	if ok = len(x.notes) > 0; x.heads.Has(codec.KeySight) {
 		x.copied, ok = new(s.ancestryOf(r)), true
 	}
-	x.undos = map[uint64]bool{}
+	x.repeats = map[uint64]bool{}
 	for _, c := range r.History() {
-		if _, isUndo := c.Find(codec.KeyPutBack); isUndo {
-			x.undos[c.src.Edit] = true
+		_, isUndo := c.Find(codec.KeyPutBack)
+		if _, settles := c.Find(KeyOffer); isUndo || settles && !c.Imported() {
+			x.repeats[c.src.Edit] = true
 		}
 		for w := range c.Writes() {
 			if w.Key[0] != codec.TagField || w.IsRival() || !r.Remembers(w) {
@@ -152,13 +153,13 @@ func (x crossing) wereTogether(secret Write, fits func(Write) bool) bool {
 
 // wereSavedApart is areApart for two writes, or for those that they have put back.
 func (x crossing) wereSavedApart(a, b Write) bool {
-	return x.areApart(a.Of, b.Of) || len(x.undos) > 0 && x.areApart(x.firstSaved(a).Of, x.firstSaved(b).Of)
+	return x.areApart(a.Of, b.Of) || len(x.repeats) > 0 && x.areApart(x.firstSaved(a).Of, x.firstSaved(b).Of)
 }
 
-// firstSaved returns the write that undos have put back as w, or else w. An undo says nothing of what goes together.
+// firstSaved returns the write that such edits have repeated as w, or else w.
 func (x crossing) firstSaved(w Write) Write {
 	for _, earlier := range x.writes {
-		if x.undos[w.Of.src.Edit] && NewestFirst(w.Of, earlier.Of) < 0 && sameWrite(w.Cell, earlier.Cell) {
+		if x.repeats[w.Of.src.Edit] && NewestFirst(w.Of, earlier.Of) < 0 && sameWrite(w.Cell, earlier.Cell) {
 			w = earlier
 		}
 	}

@@ -91,6 +91,18 @@ func (d Dispute) rows(h Heads) (rows []Heads) {
 	return rows
 }
 
+// Kept returns the record's own values that a file would have replaced, and that its own side does not write already.
+// Keeping them writes them again, so that the opposite choice on another device is a conflict.
+func (d Dispute) Kept(h Heads) (cells []codec.Cell) {
+	for _, row := range d.rows(h) {
+		own := row[0].Cell
+		if !h.Of(own.Key).Conflicting() && !slices.ContainsFunc(d.Sides[0].Cells, func(c codec.Cell) bool { return c.Key == own.Key }) {
+			cells = append(cells, plainCells(map[string]codec.Cell{own.Key: own})...)
+		}
+	}
+	return cells
+}
+
 // choice is one line of the list of conflicts: the values of a key, the record's own first.
 type choice struct {
 	values Heads

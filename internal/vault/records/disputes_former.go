@@ -49,6 +49,11 @@ func (r *Merged) formerSides(h Heads, p Part) []DisputeSide {
 	if p == loginPart && sameAccount(fieldsOf(ours), fieldsOf(theirs)) {
 		return nil
 	}
+	if p == loginPart && isWithin(fieldsOf(ours), fieldsOf(theirs)) { // The file had its updates for this user, and for each of these sites.
+		for key := range ours {
+			ours[key] = h.Of(key)[0].Cell
+		}
+	}
 	maps.DeleteFunc(theirs, func(key string, c codec.Cell) bool { return c.Unset() && !h.Differs(c) && orUnset(ours, key).Unset() })
 	maps.DeleteFunc(ours, func(_ string, c codec.Cell) bool { return !h.Differs(c) })
 	return []DisputeSide{sideOf(p, open[0][0], plainCells(ours)), sideOf(p, open[0][1], plainCells(theirs))}

@@ -49,6 +49,20 @@ func SameSite(a, b string) bool {
 	return a == b || err == nil && x == y
 }
 
+// isWithin reports whether some fields are for the same user as others, and for no site that those lack.
+func isWithin(fields, others map[string]string) bool {
+	for name, value := range fields {
+		hasSite := false
+		for other, address := range others {
+			hasSite = hasSite || site.IsField(name) && site.IsField(other) && SameSite(value, address)
+		}
+		if saysWhose(name) && value != "" && value != others[name] && !hasSite {
+			return false
+		}
+	}
+	return fields["username"] == others["username"]
+}
+
 // sameAccount reports whether two sets of fields are for one user at the same sites.
 func sameAccount(a, b map[string]string) bool {
 	for _, fields := range []map[string]string{a, b} {

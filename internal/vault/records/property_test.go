@@ -139,7 +139,11 @@ func TestExactlyTheUnseenValuesSurvive(t *testing.T) {
 			at, value := place{recordstest.SomePath.Draw(t, "path"), recordstest.SomeField.Draw(t, "field")}, fmt.Sprint(step)
 			maps.DeleteFunc(alive, func(_ string, p put) bool { return p.place == at && d.Has[p.rev] })
 			d.Now = rapid.Int64Range(0, 4e12).Draw(t, "clock")
-			d.SetAsTwin(at.path, map[string]string{at.field: value})
+			if at.field == "username" { // A first name would make the record another account's.
+				d.SetAsTwin(at.path, map[string]string{at.field: value})
+			} else {
+				d.Set(at.path, at.field, value)
+			}
 			alive[value] = put{at, d.Batches[len(d.Batches)-1].Rev}
 			recordstest.Equal(t, "own write", recordstest.Must(d.Get(at.path)).Fields[at.field], value)
 		}

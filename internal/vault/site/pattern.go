@@ -59,9 +59,9 @@ type speller struct {
 	found  bool
 }
 
-// longestChoice is the most characters that a class may have and still be a list, and no wildcard.
+// longestRange is the most characters in a row that a class may have and still be a list, and no wildcard.
 // The parser makes such classes from alternatives: (de|dk) becomes d[ek].
-const longestChoice = 8
+const longestRange = 8
 
 func (s *speller) walk(node *syntax.Regexp, at progress) progress {
 	switch node.Op { //nolint:exhaustive // The rest are assertions, which spell nothing.
@@ -131,14 +131,17 @@ func (s *speller) endName(at progress) progress {
 	return progress{0: true}
 }
 
-// listed returns the characters of a class that a host's name can have in lower case, unless they are too many for a list.
+// listed returns the characters of a class that a host's name can have in lower case, unless it is a wildcard.
 func listed(ranges []rune) (letters []rune, isList bool) {
 	for i := 0; i < len(ranges); i += 2 {
+		if ranges[i+1]-ranges[i] >= longestRange {
+			return nil, false
+		}
 		for letter := ranges[i]; letter <= min(ranges[i+1], unicode.MaxASCII); letter++ {
 			if !unicode.IsUpper(letter) {
 				letters = append(letters, letter)
 			}
 		}
 	}
-	return letters, len(letters) <= longestChoice
+	return letters, true
 }

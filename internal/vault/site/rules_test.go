@@ -42,6 +42,7 @@ func TestRules(t *testing.T) {
 		{fields{"url pattern": `\b(bank|shop)\.(de|dk|com?(\.uk)?)\b.*`}, "bank.de,shop.dk,www.bank.co.uk,bank.co,shop.com", "bank.de.test,my-bank.com,bank.co.nz"},
 		{fields{"url pattern": `^https://([a-z]+\.)*bank\.test(:\d+)?/`}, "bank.test,a.b.bank.test:8443", "abank.test"},
 		{fields{"url pattern": `^https://bank[a-z0-9]*\.test/`}, "", "bank7.test,bankrupt.test"},
+		{fields{"url pattern": `shop\.(ca|cd|cf|cg|ch|ci|cl|cm|cz)/`}, "shop.ca,shop.cz", "shop.cn"},
 		{fields{"url pattern": `^https://bank\.[^/]*/`}, "", "bank.test"},
 		{fields{"url pattern": `^https://.*\.github\.io/`}, "", "ann.github.io"},
 		{fields{"url pattern": `^https://192\.168\.1\.1`}, "192.168.1.1", "192.168.1.100,192.168.1.1.test"},

@@ -18,7 +18,7 @@ type settlement struct {
 func settle(r *records.Merged, h records.Heads, chosen []records.Write) (rest []records.Write, s settlement, err error) {
 	s.parts, rest = map[records.Part]bool{}, slices.Clone(chosen)
 	for _, d := range r.Disputes(h) {
-		for _, side := range d.Sides {
+		for n, side := range d.Sides {
 			i := slices.IndexFunc(rest, func(w records.Write) bool { return w.Of == side.Of && w.Index == side.Index })
 			if i < 0 {
 				continue
@@ -27,6 +27,9 @@ func settle(r *records.Merged, h records.Heads, chosen []records.Write) (rest []
 				return nil, s, fmt.Errorf("%w choice: the %s of %q is chosen whole, from one side", records.ErrInvalid, d.Part, r.Path())
 			}
 			s.parts[d.Part], s.cells, rest = true, append(s.cells, side.Cells...), slices.Delete(rest, i, i+1)
+			if n == 0 {
+				s.cells = append(s.cells, d.Kept(h)...)
+			}
 		}
 	}
 	for i, w := range rest {
@@ -67,4 +70,19 @@ func answeredBy(cells map[string]codec.Cell, offers records.Heads) map[records.P
 		}
 	}
 	return parts
+}
+
+// ownAccount returns what else to write if some cells end a conflict that release 0.8.0 stored, whose shown values may be of
+// two accounts. The record keeps its own, unless the owner has typed the file's value.
+func ownAccount(r *records.Merged, h records.Heads, cells map[string]codec.Cell) (rest []codec.Cell) {
+	for _, d := range r.Disputes(h) {
+		answers := func(own codec.Cell) bool {
+			set, isSet := cells[own.Key]
+			return isSet && h.Of(own.Key).Conflicting() && !slices.ContainsFunc(h.Of(own.Key), func(w records.Write) bool { return w.IsRival() && w.Same(set) })
+		}
+		if own := d.Sides[0].Cells; slices.ContainsFunc(own, answers) {
+			rest = append(rest, slices.DeleteFunc(own, func(c codec.Cell) bool { return cells[c.Key].Key != "" })...)
+		}
+	}
+	return rest
 }

@@ -2,6 +2,7 @@ package transfer_test
 
 import (
 	"maps"
+	"slices"
 	"testing"
 
 	"keystead.example/keystead/internal/vault/records"
@@ -88,6 +89,10 @@ func TestConflictsOfAnEarlierReleaseAreResolvedByAccount(t *testing.T) {
 			d.ImportAsFormer("bank", nil, fields{"url2": ""})
 			d.ImportAsFormer("bank", fields{"password": "two"}, nil)
 		}, fields{"url2": otherSite}, fields{"password": "two"}},
+		"a password was updated beside a further site": {func(d *recordstest.Device) {
+			d.ImportAsFormer("bank", nil, fields{"url2": otherSite})
+			d.ImportAsFormer("bank", fields{"password": "two"}, nil)
+		}, fields{"password": "two"}, fields{"password": "two", "url2": otherSite}},
 		"a further site came first": {func(d *recordstest.Device) {
 			d.Set("bank", "password", "mine")
 			d.ImportAsFormer("bank", nil, fields{"url": otherSite, "url2": "https://bank.test", "username": "ann"})
@@ -160,4 +165,26 @@ func TestADateInTheFutureMakesNoLaterFileOlder(t *testing.T) {
 	wantOutcome(d, transfer.Conflicted, item(d.Now, "two"))
 	d.Keep("bank", true)
 	wantPasswords(d, "two")
+}
+
+func TestOppositeChoicesOnTwoDevicesAreAConflict(t *testing.T) {
+	a, b := recordstest.NewDevice(t, 1), recordstest.NewDevice(t, 2)
+	a.Load(item(10, "one"))
+	a.Set("bank", "password", "mine")
+	a.Load(item(20, "two"))
+	recordstest.Meet(a, b)
+	a.Keep("bank", true)
+	b.Keep("bank", false)
+	recordstest.Meet(a, b)
+	recordstest.Equal(t, "passwords", slices.Sorted(slices.Values(recordstest.Texts(conflictIn(a, "password").Values))), []string{"mine", "two"})
+}
+
+func TestASaveEndsAConflictOfAnEarlierReleaseWithOneAccount(t *testing.T) {
+	d := recordstest.NewDevice(t, 1)
+	d.Load(item(10, "one"))
+	d.Set("bank", "password", "mine")
+	d.ImportAsFormer("bank", fields{"username": "bob"}, fields{"password": "bob's"})
+	d.Set("bank", "password", "my next")
+	d.Want("bank", "username", "ann", "url", "https://bank.test", "password", "my next")
+	d.WantCounts(1, 0, 0)
 }
