@@ -1550,7 +1550,8 @@ These await a second reader.
 
 ## Imports and twins
 
-These await a second reader. [Importing a login whole](items-kept-whole.md) has the reasons.
+A second reader, a model, read these and ran none. It found `TestExportsInAnyOrder`, `TestAnImportThatCrossesAnotherCommand`, `TestExactlyTheUnseenValuesSurvive` and the dropped case weaker, and the rest as strict. The first now goes by the files' dates, the second says which records end in the trash, the third makes passwords' records as `set` does, and the case is `TestAFileOlderThanAnExportThatChangedNothingIsNamed`. Nobody has read those four again.
+[Importing a login whole](items-kept-whole.md) has the reasons.
 
 | Test | Change | Why |
 |---|---|---|

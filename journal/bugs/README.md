@@ -47,6 +47,7 @@ The letter gives the kind: **L** lost data or a false "synced", **S** security, 
 - [Two rare ends of a recovery fail the simulator's checks](two-rare-ends-of-a-recovery.md)
 - [A purged login comes back with the next CSV file](a-purged-row-comes-back.md)
 - [Three nuisances of git's helper](three-nuisances-of-gits-helper.md)
+- [What a whole import still gets wrong](what-a-whole-import-still-gets-wrong.md)
 
 ## Limits
 
