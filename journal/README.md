@@ -182,6 +182,7 @@ To understand today's design, start with these:
 | | [promises](promises.md) | checking the manual's promises from outside |
 | | [the-last-proof](the-last-proof.md) | browsers, gateways and a changing pool in one world, under faults |
 | | [the-manuals-promises](the-manuals-promises.md) | where the manual of 0.6.0 contradicted itself |
+| | [leads-not-followed](leads-not-followed.md) | what model testers saw or read, and nobody traced |
 | | [changed-tests](changed-tests.md) | the second check of each test that was changed |
 | Readings by models | [reading-version-2](reading-version-2.md) | the proofs, formats and cryptography of version 2 |
 | | [review](review.md) † | the protocol code of version 1 |

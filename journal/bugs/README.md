@@ -48,6 +48,22 @@ The letter gives the kind: **L** lost data or a false "synced", **S** security, 
 - [A purged login comes back with the next CSV file](a-purged-row-comes-back.md)
 - [Three nuisances of git's helper](three-nuisances-of-gits-helper.md)
 - [What a whole import still gets wrong](what-a-whole-import-still-gets-wrong.md)
+- [New keys beside nearly full mailboxes put left edits out of reach](new-keys-stall-on-nearly-full-mailboxes.md)
+- [A nearly full mailbox stops taking small edits at about 36 kB](a-nearly-full-mailbox-stops-taking-small-edits.md)
+- [A server's rate limit gives an upload a fifth of that rate, or ends it](a-rate-limit-starves-an-upload.md)
+- [A relay with a rate limit holds up an import, and the next password, beside idle mailboxes](a-rate-limited-relay-holds-up-an-import.md)
+- [Peers do not fetch the left edit of a folder that has run beside its copy](peers-do-not-fetch-a-copys-left-edit.md)
+- [An edit takes up to 65 s after a NAT has forgotten one idle connection](a-nat-forgets-one-idle-connection.md)
+- [A server's log does not name four limits when they are reached](reached-limits-are-not-logged.md)
+- [`status` counts fields in conflict as records](status-counts-fields-as-records.md)
+- [A pool's keeper refuses a healthy server with two addresses and `--address-connections 2`](the-keeper-refuses-a-server-with-few-connections.md)
+- [`daemon restart` from another folder leaves no daemon, if a flag has a relative path](restart-from-another-folder-leaves-no-daemon.md)
+- [Importing a split export into its own vault adds a second login](a-split-export-adds-a-second-login.md)
+- [`devices retire` on 0.8.0 waits for ever for an upgraded heir, beside a lost attachment](an-old-leaver-waits-beside-a-lost-attachment.md)
+- [With no daemon, `status` can misjudge the backup folder after a move or an upgrade](status-misjudges-backups-with-no-daemon.md)
+- [A second move that does not wait deletes `moved-from`, with edits that the first could not read](a-second-move-deletes-moved-from.md)
+- [Two recoveries of one backup do not meet in a vault that has only own servers](two-recoveries-do-not-meet-on-own-servers.md)
+- [Seeds of the check of left edits that failed, and have no script](seeds-of-the-left-edit-check-that-still-fail.md)
 
 ## Limits
 
