@@ -111,6 +111,20 @@ func TestAFolderFollowsAMoveWithoutItsKeystore(t *testing.T) {
 
 func testAFolderFollowsAMoveWithoutItsKeystore(t *testing.T) {
 	w, laptop, phone := offlinePair(t)
+	w.followWithoutKeystore(laptop, phone)
+}
+
+func TestAFolderWithoutItsKeystoreWaitsForNoMailbox(t *testing.T) {
+	virtual(t, testAFolderWithoutItsKeystoreWaitsForNoMailbox)
+}
+
+func testAFolderWithoutItsKeystoreWaitsForNoMailbox(t *testing.T) {
+	w := newWorld(t, 1, 1)
+	w.followWithoutKeystore(w.takingTurns())
+}
+
+func (w *world) followWithoutKeystore(laptop, phone *device) {
+	t := w.TB
 	phone.options.Keystore = newChip()
 	w.reopen(phone)
 	w.set(phone, "bank", "unsynced")

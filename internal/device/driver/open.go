@@ -69,6 +69,9 @@ func (d *Driver) Start(steps func() error) error {
 // ForgoKeystore lets a store load, until Start returns, although its link key cannot be unwrapped.
 func (d *Driver) ForgoKeystore() { d.guard.Optional = true }
 
+// LacksLinkKey reports whether that has happened. Such a device can reach nobody.
+func (d *Driver) LacksLinkKey() bool { return d.guard.Missing() }
+
 // Open loads the folder's vault, and returns the chunks of any save that was killed.
 // After ForgoKeystore, one whose link key cannot be unwrapped is only read.
 func (d *Driver) Open() (strays []format.Hash, err error) {

@@ -208,7 +208,7 @@ const slotRounds = 3
 func ReadSlots(ctx context.Context, d *driver.Driver) {
 	needed := false
 	_ = d.View(func(c *core.Core) error { needed = c.Scheduler.LeavesInMailboxes() || !c.MayLeaveSlots(); return nil })
-	if !needed {
+	if !needed || d.LacksLinkKey() {
 		return
 	}
 	defer d.Release(ctx)
