@@ -25,6 +25,11 @@ func (b *Mailbox) isReading(a *servers.Abandoned, slot wire.SlotID) bool {
 func (b *Mailbox) noteSwept(a *servers.Abandoned, slots []*wire.Slot) {
 	r, box := b.x.replica, b.path.Channel
 	left, shown := a.Unread[box]
+	for _, s := range slots {
+		if !shown && len(s.Head) == 0 && !b.isOwn(s) && b.x.Peer(b.memory().Owners[s.ID()]) == nil {
+			r.Places.NoteExpired(func(id format.DeviceID) uint64 { return s.Counter - b.offset(id) })
+		}
+	}
 	slots = slices.DeleteFunc(slices.Clone(slots), func(s *wire.Slot) bool {
 		return len(s.Head) == 0 || shown && !slices.ContainsFunc(left, inSlot(s.ID())) || b.isReading(a, s.ID())
 	})
@@ -53,7 +58,7 @@ func (b *Mailbox) sweepOf(a *servers.Abandoned, s *wire.Slot) *inheritance {
 		return in
 	}
 	if writer, counter, must := r.SealedWriter(a, s.Head, func(id format.DeviceID) uint64 { return s.Counter - b.offset(id) }); must {
-		in.sealed = r.Places.CopyOf(b.path.Channel, s, writer, counter)
+		in.sealed = r.Places.CopyOf(b.place, b.path.Channel, s, writer, counter)
 	}
 	if in.sealed == nil {
 		return nil

@@ -41,7 +41,7 @@ func (r *Replica) SealedWriter(a *servers.Abandoned, head []byte, counterOf func
 // openSealed holds the edits in the copies. No key of the paper's is kept, since it would open every later deposit.
 // A copy that is still being fetched stays. One that the paper key does not open is of no use here, and leaves the doubt of a bound.
 func (r *Replica) openSealed(paper *crypt.Device) {
-	a, copies, heads := &servers.Abandoned{Lost: true}, r.places.Sealed(), map[*servers.Sealed]*Mail{}
+	a, copies, heads := &servers.Abandoned{Lost: true}, slices.DeleteFunc(r.places.Sealed(), r.places.IsOfPeer), map[*servers.Sealed]*Mail{}
 	for _, s := range copies {
 		o, err := paper.Link.OpeningKey().Open(r.places.HomeSecret(), r.places.SealedHead(s))
 		if m := (&Mail{Key: o.Sender}); err == nil && m.Parse(r.local.Vault, o.Version, o.Letter) == nil && m.Stated != nil && r.readParts != nil {
@@ -85,7 +85,11 @@ func (r *Replica) openSealed(paper *crypt.Device) {
 		}
 		// If the copies have named further servers, their writers may have later slots there.
 		if read[s] && !hasLed() && !slices.ContainsFunc(r.places.Sealed(), func(o *servers.Sealed) bool { return o.Writer == s.Writer }) {
-			r.places.NoteHeard(s.Writer, heads[s].Stated.Counter) // The recovery's own sweep must not copy the slot again.
+			counter := heads[s].Stated.Counter
+			if s.Counter == 0 { // A slot does not show an unknown writer's counter.
+				counter = format.AllCounters
+			}
+			r.places.NoteHeard(s.Writer, counter) // The recovery's own sweep must not copy the slot again.
 		}
 	}
 }

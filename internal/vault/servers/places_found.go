@@ -25,8 +25,8 @@ type found struct {
 	// Loss is the latest act by which a device went out without a successor. Unswept says that too few mailboxes have been read since.
 	Loss    format.Hash `cbor:"7,keyasint,omitzero"`
 	Unswept bool        `cbor:"8,keyasint,omitempty"`
-	// Missed says that an earlier sweep's week ended so.
-	Missed bool `cbor:"9,keyasint,omitempty"`
+	// Missed names the lost writers whose slots have expired unread.
+	Missed []format.Digest `cbor:"20,keyasint,omitempty"`
 	// Bound says that something was left out, since a bound was reached or a copy was cut.
 	Bound bool `cbor:"10,keyasint,omitempty"`
 
@@ -84,7 +84,10 @@ func (pl *Places) inheritFound(old *Places) {
 	for _, rev := range from.grants {
 		pl.KeepGrant(rev)
 	}
-	to.Bound, to.Missed = to.Bound || from.Bound, to.Missed || old.HasMissedSweep()
+	to.Bound = to.Bound || from.Bound
+	if pl.noteMissed(from.Missed...); old.isOverdue() {
+		pl.noteMissed(old.lostWriters()...)
+	}
 	pl.saveFound()
 }
 
@@ -124,20 +127,80 @@ func (pl *Places) NoteBound() {
 	}
 }
 
-// IsUnswept reports whether too few mailboxes have been read since a device was lost.
-func (pl *Places) IsUnswept() bool { return pl.found().Unswept || pl.found().Missed }
+// IsUnswept reports whether too few mailboxes have been read since a device was lost, or too late.
+func (pl *Places) IsUnswept() bool { return pl.found().Unswept || pl.found().Missed != nil }
 
 // HasMissedSweep reports whether its slots have expired meanwhile.
-func (pl *Places) HasMissedSweep() bool {
-	f := pl.found()
-	loss := pl.trust.Get(f.Loss)
-	return f.Missed || f.Unswept && !pl.coversLoss(pl.sweep()) && (loss == nil || pl.isOld(loss.Revision))
+func (pl *Places) HasMissedSweep() bool { return pl.found().Missed != nil || pl.isOverdue() }
+
+// isOverdue goes by the time of day alone, since a device that is switched off hardly ages.
+func (pl *Places) isOverdue() bool {
+	loss := pl.trust.Get(pl.found().Loss)
+	return pl.found().Unswept && (loss == nil || pl.isOld(loss.Revision))
 }
 
-// endUnswept follows a reading. With missedToo, somebody else speaks for the slots that expired before that.
-func (pl *Places) endUnswept(missedToo bool) {
-	if f := pl.found(); f.Unswept || f.Missed && missedToo {
-		f.Missed = pl.HasMissedSweep() && !missedToo
+// lostWriters names the devices that the latest loss has removed.
+func (pl *Places) lostWriters() (names []format.Digest) {
+	if loss := pl.trust.Get(pl.found().Loss); loss != nil {
+		for _, c := range loss.Op.Cuts {
+			if m := pl.trust.Roster().Get(c.Device); m != nil {
+				names = append(names, format.NameOfWriter(m.LinkDH))
+			}
+		}
+	}
+	return names
+}
+
+func (pl *Places) noteMissed(names ...format.Digest) {
+	f := pl.found()
+	for _, name := range names {
+		if !slices.Contains(f.Missed, name) && len(f.Missed) < format.MaxMembers {
+			f.Missed = append(f.Missed, name)
+			pl.saveFound()
+		}
+	}
+}
+
+// NoteExpired follows a slot of no peer's that a sweep finds expired. counterOf returns the counter of its statement, if a device wrote it.
+// Offsets are far apart, so the slot is a lost device's if that counter is a little past the last of which this device has all.
+func (pl *Places) NoteExpired(counterOf func(format.DeviceID) uint64) {
+	const near = 1 << 20
+	loss := pl.trust.Get(pl.found().Loss)
+	if loss == nil || !pl.found().Unswept {
+		return
+	}
+	for _, c := range loss.Op.Cuts {
+		m := pl.trust.Roster().Get(c.Device)
+		if m == nil {
+			continue
+		}
+		name, counter := format.NameOfWriter(m.LinkDH), counterOf(m.ID)
+		follows := func(w format.SweptWriter) bool {
+			return w.Key == name && w.Counter < counter && counter-w.Counter < near
+		}
+		if slices.ContainsFunc(pl.found().Word.Writers, follows) {
+			pl.noteMissed(name)
+		}
+	}
+}
+
+// endMissed ends the doubt about each such writer whose slots some device has read after all.
+func (pl *Places) endMissed() {
+	f := pl.found()
+	read := func(name format.Digest) bool { return anyCovers(f.Word.Writers, name, format.AllCounters) }
+	if slices.ContainsFunc(f.Missed, read) {
+		if f.Missed = slices.DeleteFunc(f.Missed, read); len(f.Missed) == 0 {
+			f.Missed = nil
+		}
+		pl.saveFound()
+	}
+	if lost := pl.lostWriters(); pl.isOverdue() && lost != nil && len(slices.DeleteFunc(lost, read)) == 0 {
+		pl.endUnswept()
+	}
+}
+
+func (pl *Places) endUnswept() {
+	if f := pl.found(); f.Unswept {
 		f.Unswept = false
 		pl.saveFound()
 	}
@@ -145,7 +208,8 @@ func (pl *Places) endUnswept(missedToo bool) {
 
 // GiveUpSweep is the owner's word that he does without what has not been read. It holds until the next removal.
 func (pl *Places) GiveUpSweep() {
-	pl.endUnswept(true)
+	pl.found().Unswept, pl.found().Missed = false, nil
+	pl.saveFound()
 	for _, a := range pl.unexpired() {
 		if a.IsOwed() {
 			a.GivenUp, a.Read = true, true

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/kv"
@@ -19,8 +20,9 @@ type Sealed struct {
 	Mark wire.Mark `cbor:"2,keyasint"`
 	// Writer is the link key that the head claims. Any past member can claim any.
 	Writer format.PublicKey `cbor:"3,keyasint"`
-	// Counter is that of its statement, by the same claim, or 0 if the writer is unknown.
-	Counter uint64 `cbor:"4,keyasint,omitempty"`
+	// Counter is that of its statement, by the same claim, or 0 while the writer is unknown. Place is for working it out then.
+	Counter uint64       `cbor:"4,keyasint,omitempty"`
+	Place   crypt.Secret `cbor:"7,keyasint,omitzero"`
 	// Listed says that the mailbox has named the slot's parts.
 	Listed bool         `cbor:"5,keyasint,omitempty"`
 	Parts  []SealedPart `cbor:"6,keyasint,omitempty"`
@@ -85,8 +87,14 @@ func (s *Sealed) Next() *SealedPart {
 // IsWhole reports whether nothing more is to be fetched.
 func (s *Sealed) IsWhole() bool { return s.Listed && s.Next() == nil }
 
+// CounterOffset is added to a device's counters in one box, so that they differ from server to server.
+func CounterOffset(place crypt.Secret, box wire.Name, id format.DeviceID) uint64 {
+	s := place.Derive("slot counter", box[:], id[:])
+	return uint64(binary.BigEndian.Uint32(s[:]) >> 2)
+}
+
 // CopyOf returns the copy of a slot, and begins one if there is none. It returns nil if there are too many.
-func (pl *Places) CopyOf(box wire.Name, slot *wire.Slot, writer format.PublicKey, counter uint64) *Sealed {
+func (pl *Places) CopyOf(place crypt.Secret, box wire.Name, slot *wire.Slot, writer format.PublicKey, counter uint64) *Sealed {
 	found := pl.found()
 	if i := slices.IndexFunc(found.Copies, func(s *Sealed) bool { return s.Box == box && s.Mark == slot.Mark() }); i >= 0 {
 		return found.Copies[i]
@@ -95,7 +103,7 @@ func (pl *Places) CopyOf(box wire.Name, slot *wire.Slot, writer format.PublicKey
 		pl.NoteBound()
 		return nil
 	}
-	s := &Sealed{Box: box, Mark: slot.Mark(), Writer: writer, Counter: counter}
+	s := &Sealed{Place: place, Box: box, Mark: slot.Mark(), Writer: writer, Counter: counter}
 	found.Copies = append(found.Copies, s)
 	pl.local.Tx.Put(kv.Meta, s.headKey(), slices.Clone(slot.Head))
 	pl.saveFound()
@@ -184,11 +192,22 @@ func (pl *Places) SealedPart(s *Sealed, id wire.PartID) (data []byte) {
 func (pl *Places) SealedWriters() int {
 	writers := map[format.PublicKey]bool{}
 	for _, s := range pl.found().Copies {
-		if s.Listed {
+		if s.Listed && !pl.IsOfPeer(s) {
 			writers[s.Writer] = true
 		}
 	}
 	return len(writers)
+}
+
+// IsOfPeer reports whether a copy's writer has turned out to be paired. The copy is then no doubt, but it stays, since that device may be lost too.
+func (pl *Places) IsOfPeer(s *Sealed) bool {
+	return pl.trust.Roster().ByLinkKey(s.Writer, format.DeviceID{}).Paired()
+}
+
+// hasComeFromPeer reports whether such a writer has since sent all that it had then.
+func (pl *Places) hasComeFromPeer(s *Sealed) bool {
+	p := pl.peers.LinkedPeer(s.Writer)
+	return p != nil && s.Counter != 0 && p.Stated.Counter >= s.Counter && pl.local.Graph.HoldsAll(p.Frontier)
 }
 
 // DropSealed erases some copies.

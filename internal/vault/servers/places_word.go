@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/txn"
@@ -39,10 +40,10 @@ func (pl *Places) AnnounceWord(counter uint64) {
 }
 
 // covers reports whether a word stands for a deposit. After a restore the writer's later statements say nothing of its earlier ones.
-// A counter of 0 is that of an unknown writer's deposit, which cannot be told.
+// A counter of 0 is that of an unknown writer's deposit, which cannot be told, and so may be past any.
 func covers(word format.SweptWriter, key format.Digest, counter uint64) bool {
 	sameLife := counter/format.CounterEra == word.Counter/format.CounterEra
-	return word.Key == key && (counter == 0 || word.Counter == format.AllCounters || counter <= word.Counter && sameLife)
+	return word.Key == key && (word.Counter == format.AllCounters || counter != 0 && counter <= word.Counter && sameLife)
 }
 
 func anyCovers(words []format.SweptWriter, key format.Digest, counter uint64) bool {
@@ -52,6 +53,12 @@ func anyCovers(words []format.SweptWriter, key format.Digest, counter uint64) bo
 // IsHeard reports whether nobody need copy a deposit.
 func (pl *Places) IsHeard(key format.PublicKey, counter uint64) bool {
 	return anyCovers(pl.found().Word.Writers, format.NameOfWriter(key), counter)
+}
+
+// isNamed reports whether some device has said that a writer is out.
+func (pl *Places) isNamed(key format.PublicKey) bool {
+	name := format.NameOfWriter(key)
+	return slices.ContainsFunc(pl.found().Word.Writers, func(w format.SweptWriter) bool { return w.Key == name })
 }
 
 // NoteHeard says that this device's history has all that a writer which is out had left, up to a counter.
@@ -94,9 +101,9 @@ func (pl *Places) isOver(word format.SweptWriter) bool {
 	return pl.pairedWriters[word.Key]
 }
 
-func (pl *Places) isRemoved(writer format.Digest) bool {
+func (pl *Places) isSuspended(writer format.Digest) bool {
 	return slices.ContainsFunc(pl.trust.Roster().Members, func(m *membership.Member) bool {
-		return m.Standing() == membership.Removed && format.NameOfWriter(m.LinkDH) == writer
+		return m.Standing() == membership.Suspended && format.NameOfWriter(m.LinkDH) == writer
 	})
 }
 
@@ -138,11 +145,12 @@ func (pl *Places) TakeWord(word *format.Swept) (hadAll bool) {
 			pl.hear(w)
 		}
 	}
+	pl.endMissed()
 	f, a := pl.found(), pl.sweep()
-	if a == nil && !f.Unswept && !f.Missed && !f.Bound && f.Opened == nil || word.Removals != pl.removalsDigest() {
+	if a == nil && !f.Unswept && !f.Bound && f.Opened == nil || word.Removals != pl.removalsDigest() {
 		return false
 	}
-	if pl.endUnswept(true); f.Bound {
+	if pl.endUnswept(); f.Bound {
 		f.Bound = false
 		pl.saveFound()
 	}
@@ -157,8 +165,14 @@ func (pl *Places) TakeWord(word *format.Swept) (hadAll bool) {
 // It reports whether there is news that a peer may be waiting for.
 func (pl *Places) SettleWord(handedOver bool) (news bool) {
 	f, a := pl.found(), pl.sweep()
+	for _, s := range f.Copies {
+		if m := pl.trust.Roster().ByLinkKey(s.Writer, format.DeviceID{}); m != nil && s.Counter == 0 && s.Place != (crypt.Secret{}) {
+			s.Counter = s.Mark.Counter - CounterOffset(s.Place, s.Box, m.ID)
+			pl.saveFound()
+		}
+	}
 	pl.DropSealed(func(s *Sealed) bool {
-		return pl.trust.Roster().ByLinkKey(s.Writer, format.DeviceID{}).Paired() || !s.Listed && (a == nil || a.Read)
+		return pl.IsHeard(s.Writer, s.Counter) || pl.hasComeFromPeer(s) || !s.Listed && (a == nil || a.Read)
 	})
 	if slices.ContainsFunc(f.Word.Writers, pl.isOver) {
 		f.Word.Writers = slices.DeleteFunc(f.Word.Writers, pl.isOver)
@@ -177,19 +191,18 @@ func (pl *Places) SettleWord(handedOver bool) (news bool) {
 	// One mailbox's deposit may be incomplete, so a writer counts as read only once enough of them are.
 	if f.Opened != nil && (a == nil || a.Enough) {
 		for _, o := range f.Opened {
-			// The copy of an unknown writer's slot may be of a later deposit.
-			copied := slices.ContainsFunc(f.Copies, func(s *Sealed) bool { return s.Counter == 0 && format.NameOfWriter(s.Writer) == o.Key })
-			// A removed writer now finds word of that in the mailboxes, so nothing that it leaves later is promised.
-			// This device will not read it, and a newcomer must not wait for that.
-			if o.Day = pl.today(); a != nil && len(f.Copies) == 0 && pl.isRemoved(o.Key) {
+			// A removed writer now finds word of that in the mailboxes, so nothing that it leaves later is promised. This device
+			// will not read it, and a newcomer must not wait for that. But a copy of its own may be of a later deposit.
+			copied := slices.ContainsFunc(f.Copies, func(s *Sealed) bool { return format.NameOfWriter(s.Writer) == o.Key })
+			if o.Day = pl.today(); a != nil && !copied && !pl.isSuspended(o.Key) {
 				o.Counter = format.AllCounters
 			}
-			news = !copied && !pl.isOver(o) && pl.hear(o) || news
+			news = !pl.isOver(o) && pl.hear(o) || news
 		}
 		f.Opened = nil
 		pl.saveFound()
 	}
-	if a != nil && a.From <= a.Pos && (a.Vouched || pl.SealedWriters() == 0 && !pl.HasMissedSweep()) {
+	if pl.endMissed(); a != nil && a.From <= a.Pos && (a.Vouched || pl.SealedWriters() == 0 && !pl.HasMissedSweep() && pl.sweptInTime(a)) {
 		news = pl.sayRemovals() && !a.Vouched && pl.coversLoss(a) || news
 	}
 	return news

@@ -81,7 +81,7 @@ const maxStrangers = 16
 // isKnownToBeOut reports whether a writer that this device's roster lacks cannot be a peer under new keys. A recovery from an
 // older backup leaves such slots at home: those of the devices that were paired after it.
 func (dp *Unread) isKnownToBeOut(key format.PublicKey) bool {
-	return dp.places.IsHeard(key, 0) || dp.peers.IsOutsider(key)
+	return dp.places.isNamed(key) || dp.peers.IsOutsider(key)
 }
 
 // wasGuessedWrongly reports whether only strangers' slots suggested that a peer has changed, and each has since been accounted for.
