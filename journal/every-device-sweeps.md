@@ -65,13 +65,14 @@ The figures in this table are from two trials by models before the work began, o
 
 ## What a tester broke
 
-A model tester read the first version, and showed three faults on the real programs. Each script now passes.
+A model tester read the first version, and showed four faults of the sweep on the real programs.
 
 | Story | Cause | Now | Scenario |
 |---|---|---|---|
 | After a recovery the new device has the last copy of a slot. A sleeping tablet returns, which never had the edit. That erased the copy | A slot does not show an unknown writer's counter, and any word on that writer was taken to cover it | Only a word on all counters does. The counter is worked out once the writer is known. A copy also stays if its writer turns out to be paired, until that has sent as much | `an-older-word-does-not-erase-a-copy` |
 | The remover is offline, and then switched off for eight days. It "read" the expired slots, and its doubt ended | A sweep lasts a week of the store's age, and a device that is off hardly ages | A reading over a week after the removal ends no doubt. Nor does one that finds the lost device's slot expired, with a later counter than this device had. A device that swept too late gives no word for the whole sweep | `reading-expired-slots-ends-no-doubt` |
 | The date is a month off at a renewal that follows a removal. The lost device's slot was never read, which 0.8.0 did read | The new sweep took the removal for old, by the time of day | It covers whatever the unfinished one did | `a-wrong-date-drops-no-lost-device-from-a-sweep` |
+| A recovery keeps a sleeping tablet, whose head names edits of the lost laptop's that are in no slot. For an hour no `sync` read the laptop's slot | The sweep waited for the tablet to bring those, since they would apply | It waits only until the mailbox has been searched for them | `a-sleeper-does-not-hold-up-a-sweep` |
 
 A device that never had all of the lost one's last statement cannot tell whose an expired slot is. If it reads within a week of the removal, it has no doubt.
 

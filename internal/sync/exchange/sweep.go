@@ -104,20 +104,23 @@ func (x *Exchange) lacksRoomFor(o *Offer) bool {
 	})
 }
 
-// peersFirst is how long a sweep waits for a peer's revisions of a removed device that are not on their way.
+// peersFirst is how long a sweep waits at most for a peer's deposit to bring a removed device's revisions.
 const peersFirst = time.Hour
 
 // DeferSweep says whether a peer's revisions are arriving. Among them may be those that a sweep would find, or word that the owner has spurned their author.
 func (x *Exchange) DeferSweep(arriving bool) { x.arriving = arriving }
 
-// sweepWaits reports whether it is too soon to open a slot. A removed device's revisions may apply if a peer brings them, and a sweep only holds copies.
-func (x *Exchange) sweepWaits(a *servers.Abandoned) bool {
-	hasMore := func(p *replica.Peer) bool {
-		return slices.ContainsFunc(p.Frontier, func(t format.Ref) bool {
-			return !x.replica.Graph().Holds(t) && !x.replica.Roster().Get(t.Author).Paired()
+// sweepWaits reports whether it is too soon to open a slot. A removed device's revisions may apply if a peer's deposit leads to them,
+// and a sweep only holds copies. Once this box has been searched for those, nothing more will come of that peer until it wakes.
+func (b *Mailbox) sweepWaits(a *servers.Abandoned) bool {
+	r := b.x.replica
+	searching := b.stranded != nil || slices.ContainsFunc(b.abandoned, func(in *inheritance) bool { return in.gathers })
+	mayBring := func(p *replica.Peer) bool {
+		return b.offers[p.ID] != nil && (searching || b.searched[p.ID] != r.Roster()) && slices.ContainsFunc(p.Frontier, func(t format.Ref) bool {
+			return !r.Graph().Holds(t) && !r.Roster().Get(t.Author).Paired()
 		})
 	}
-	return x.arriving || x.timeTo(a.At).Abs() < peersFirst && slices.ContainsFunc(x.replica.Peers.All(), hasMore)
+	return b.x.arriving || b.x.timeTo(a.At).Abs() < peersFirst && slices.ContainsFunc(r.Peers.All(), mayBring)
 }
 
 // OwesReading reports whether the box must be read again: once for each new sweep, and for the parts of each slot that is copied.
