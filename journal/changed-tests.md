@@ -1501,6 +1501,7 @@ These await a second reader.
 | `unapproved_offline`, `roll_named` | They want the doubt `sealed`. In the second, the laptop's `sync` exits 7 in place of 0 | The device has a copy of a slot that was sealed only to others |
 | `TestAcrossTheGateOneAtATime`, `TestOldBundlesAndBackupsOpenAfterTheUpgrade` | Three exports may exit 7 with the doubt `unswept`. What they must contain is unchanged | As in the first of these |
 | `TestAThiefsUselessGrantLeavesNoDoubt` | It is now `TestAThiefsUselessGrantLeavesOnlyADoubtThatTheOwnerCanEnd` | An edit without a key may be an honest one's. It still wants nothing held, and nothing left once the owner has given up |
+| `recover_unopened` | Its backup is written by a copy that has kept the old keys in use. What it expects is unchanged | A backup now has its writer's earlier keys, so after a plain renewal it opens the deposit that the story needs unopened |
 | `TestWhatIsTakenFromARemovedDevicesSlotIsBounded` | Stricter: another writer's edit is still taken, and the bound is a doubt | |
 
 ## A stale peer is named, and a late file is no loss

@@ -6,6 +6,7 @@ State: open
 
 | Script in `lab/sim/known` | Harm | Likely cause |
 |---|---|---|
+| `a-removed-devices-copy-leaves-an-edit-after-the-sweep.txt` | `sync` succeeds without it | A sweep reads each slot once, since a thief could write for ever. Word of a removal is addressed to the removed keys, and this copy has taken others |
 | `last-copy-is-down-during-a-recovery.txt` | Not read, in silence | Two emptied mailboxes of three count as read, since the new device has not seen them lose data |
 
 **What was tried.** Three more were [mended in the sweep](../every-device-sweeps.md), and are now scenarios: `second-recovery-from-one-backup`, `restored-to-before-the-place-moved` and `move-beside-a-keyless-left-edit`. In the last, the move is now refused. Nothing was tried for the rest.
