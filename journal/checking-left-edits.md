@@ -89,4 +89,4 @@ They count as a limit, but not all are: in some, a peer had confirmed the edit w
 | 10138 | `size` | 64 kB of state after two editions, a recovery and a pairing again. Its shrunk script passes on 0.8.0 |
 | 10616 | `false-alarm` | `past-cut` after two crossing recoveries from one backup. By reading, the alarm is true and the model lacks its cause |
 
-10160 and 10138 have [since been mended](bugs/sites-that-a-sync-forgot.md). The others have no script in `lab/sim/known`. Outside those seeds, seed 3153 failed `hand-over` at 87778f4f, as seed 10369 does on 0.8.0. Neither is traced.
+10160 and 10138 have [since been mended](bugs/sites-that-a-sync-forgot.md). The others are in [their own entry](bugs/seeds-of-the-left-edit-check-that-still-fail.md). Outside those seeds, seed 3153 failed `hand-over` at 87778f4f, as seed 10369 does on 0.8.0. Neither is traced.

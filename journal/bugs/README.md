@@ -63,7 +63,7 @@ The letter gives the kind: **L** lost data or a false "synced", **S** security, 
 - [With no daemon, `status` can misjudge the backup folder after a move or an upgrade](status-misjudges-backups-with-no-daemon.md)
 - [A second move that does not wait deletes `moved-from`, with edits that the first could not read](a-second-move-deletes-moved-from.md)
 - [Two recoveries of one backup do not meet in a vault that has only own servers](two-recoveries-do-not-meet-on-own-servers.md)
-- [Seeds of the check of left edits that failed, and have no script](seeds-of-the-left-edit-check-that-still-fail.md)
+- [Seeds of the check of left edits that still fail](seeds-of-the-left-edit-check-that-still-fail.md)
 
 ## Limits
 

@@ -2,7 +2,7 @@
 
 State: open
 
-**Found by** a model tester, on the real programs of 0.8.0. Not run again since.
+**Found by** a model tester, on the real programs of 0.8.0.
 
 **How it shows.** Two devices take turns on one server, over loopback with an MTU of 1,500. The control has no limit on the server, and the same rate on the link.
 
@@ -18,4 +18,4 @@ By reading, `--monthly-cap` can bring a server down to 10 kB/s too.
 
 **Suggested fix,** not tried. Do not shrink pieces when that lowers the rate, or charge no `requestCost` for further pieces of one part.
 
-**Test.** None.
+**Test.** `TestAnUploadGetsAThirdOfAMailboxesRate`, at both rates. On the virtual clock, with the code of 0.9.0, a `sync` of 3 MB at 77 kB/s took 272 s.

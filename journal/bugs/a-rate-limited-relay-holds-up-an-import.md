@@ -11,4 +11,4 @@ The password took 42, 57 and 92 s. With the relays dead it takes 1 s. At 30 kB a
 
 **Suggested fix,** not tried. Deposit when the rest cannot arrive in time at the measured rate.
 
-**Test.** None.
+**Test.** None. Two tries on the virtual clock did not show it: with one relay at `--max-rate 60kB`, one mailbox, and 3 MB in 300 or 3,000 logins, the password came within 30 s. It is not known whether the setting or a later fix made that difference.

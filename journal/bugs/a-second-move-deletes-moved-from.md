@@ -2,7 +2,7 @@
 
 State: open
 
-**Found by** a model's reading, during [the fix for the first move](moved-from-goes-with-unread-edits.md). It has not been run.
+**Found by** a model's reading, during [the fix for the first move](moved-from-goes-with-unread-edits.md). A test then showed it.
 
 **How it shows.** A device moves to a new paper key while it lacks the key of some edit, as in `TestTheOldStoreStaysWithAnEditThatWasNotMoved`. Its old store stays as `moved-from`, where the old paper key can read that edit.
 It then moves again, by `paper-key replace --no-sync` or `join --follow`. That deletes the store. The edit is lost unless another device has it.
@@ -13,4 +13,4 @@ It then moves again, by `paper-key replace --no-sync` or `join --follow`. That d
 
 **Beside it,** by a model tester's reading: a marked store has no time limit. So purged values outlast their 30 days there, while `status` says that it stays "until another device has all".
 
-**Test.** None.
+**Test.** `TestASecondMoveKeepsTheStoreWithAnUnreadEdit`, for `--no-sync`. `join --follow` has none.

@@ -2,7 +2,7 @@
 
 State: open
 
-**Found by** a model tester, on the real programs of 0.8.0. Not run again since.
+**Found by** a model tester, on the real programs of 0.8.0.
 
 **How it shows.** Write a file `deny` with the line `192.0.2.1`, and start `keystead daemon --serve :7600 --serve-flag=--deny-file=deny` in its folder. Run `keystead daemon restart` in another folder.
 The old daemon ends, the new one fails, and the command reports that. From the same folder it works.
@@ -11,4 +11,4 @@ The old daemon ends, the new one fails, and the command reports that. From the s
 
 **Suggested fix,** not tried. Have the daemon report its working folder with its flags, and start the new one there.
 
-**Test.** None.
+**Test.** `TestRestartFromAnotherFolderKeepsARelativePath`.

@@ -1,22 +1,19 @@
-# Seeds of the check of left edits that failed, and have no script
+# Seeds of the check of left edits that still fail
 
 State: open
 
-**Found by** [the simulator's check of left edits](../checking-left-edits.md). None was tried on the real programs.
+**Found by** [the simulator's check of left edits](../checking-left-edits.md), at cc449c92. None was tried on the real programs.
+These three failed again at 40addb00, after the fixes for [own slots](../own-slots.md) and [confirmed pages](../a-confirmed-page-stays.md). `keystead-lab sim --left-at-end --seed N --shrink` gives each one's script.
 
-The first four failed at cc449c92, and the last at 87778f4f. They were not run again after the later fixes for [own slots](../own-slots.md) and [confirmed pages](../a-confirmed-page-stays.md), which may have ended some.
-Run one with `keystead-lab sim --left-at-end --seed N --shrink`, or with `--left`. A seed gives the same story only while the generator is unchanged.
+| Seed | Check | Story, and the cause as read | Script in `lab/sim/known` |
+|--:|---|---|---|
+| 10017 | `left-doubted`: lost, with a warning | B removes A, and is lost. C leaves an edit, and its folder is put back to before that removal. C pairs a new device, which removes C, and never gets the edit. Not traced | `restored-to-before-a-lost-devices-removal.txt`, 17 seeds of 20 |
+| 10689 | `left-doubted-after-delivery` | A leaves an attachment, which B and C confirm. A and B are lost, and C's disk is put back. A confirmed page stays in the mailbox, but [its attachment does not](a-confirmed-edit-dies-with-its-holders.md) | `a-confirmed-attachment-dies-with-its-holders.txt`, 13 seeds of 20 |
+| 10616 | `false-alarm` | `past-cut` after two crossing recoveries from one backup. By reading, the alarm is true and the model lacks its cause | None |
 
-| Seed | Check | Story, and the cause as read |
-|--:|---|---|
-| 10236 | `left-lost`: lost with no warning | Backup of C. A removes B, leaves an edit, removes the stolen C, syncs and is lost. Recovery from that backup |
-| 10017 | `left-doubted`: lost, with a warning | A device is put back to before a removal that only a lost device had |
-| 10689 | `left-doubted` | C leaves an edit, removes all its peers and syncs. Its disk is then put back. With no peer, it has presumably emptied its slot |
-| 10616 | `false-alarm` | `past-cut` after two crossing recoveries from one backup. By reading, the alarm is true and the model lacks its cause |
-| 3153 | `hand-over` | Not traced. Seed 10369 fails the same check on 0.8.0 |
+**Suggested fix,** not tried. For 10689, keep confirmed attachments for their week too, as the quota allows. For 10616, teach the model that cause.
 
-Seed 10138, with 64 kB of state, has [been mended](sites-that-a-sync-forgot.md).
+**Seeds that pass now.** 10138, with 64 kB of state, has [been mended](sites-that-a-sync-forgot.md). Two more passed at 40addb00 with `--left` and with `--left-at-end`. Neither was traced, so its cause may only have shifted:
 
-**Next step.** Shrink each that still fails into a script in `lab/sim/known`, and trace it. No fix has been suggested.
-
-**Test.** None.
+- 10236 failed `left-lost`, with no warning. Backup of C. A removes B, leaves an edit, removes the stolen C, syncs and is lost. That backup is recovered.
+- 3153 failed `hand-over` at 87778f4f, as seed 10369 does on 0.8.0.

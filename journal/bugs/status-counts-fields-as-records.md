@@ -2,7 +2,7 @@
 
 State: open
 
-**Found by** a model tester, on the real programs of 0.8.0. Not run again since.
+**Found by** a model tester, on the real programs of 0.8.0.
 
 **How it shows.** Two devices, apart, each set `password` and `pin` of a vault's only record. After a sync, `status` says "2 records in conflict".
 
@@ -10,4 +10,4 @@ State: open
 
 **Suggested fix,** not tried. Count distinct records, or say "2 conflicts".
 
-**Test.** None.
+**Test.** `TestStatusCountsARecordInConflictOnce`.

@@ -13,4 +13,4 @@ By reading, both end at the daemon's first pass over the folder.
 
 **Suggested fix,** not tried. Take the folder from the setting. Where the notes name no latest file, look for one, or say that it is unknown.
 
-**Test.** None.
+**Test.** `TestStatusKnowsTheBackupFolderAfterANewPaperKey`, for the first. The second has none.
