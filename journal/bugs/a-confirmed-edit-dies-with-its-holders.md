@@ -16,4 +16,6 @@ A device that knows no peer marks such pages like parked ones, and seals its hea
 
 **Tests.** `a-left-edit-outlasts-the-restore-of-both-disks` failed 5 seeds of 5 before, and `a-device-with-no-peer-keeps-its-left-edit-in-its-slot` 7 of 10. `disk-is-put-back-three-times` was a known failure. `an-own-head-that-is-asked-for-is-still-inherited` holds the slip.
 
-**What is left.** An attachment is not kept so, nor is a page that the quota has no room for beside newer ones. An edit that never went by a mailbox was never called left.
+A device that had removed its only peer also kept its pages, under a head that only the paper key opens. If that peer removed it in turn, the peer had the doubt `sealed` for edits that it held. So a device with no peer drops what was ever confirmed, unless it has been restored (`crossed-removals-leave-no-confirmed-page-sealed`).
+
+**What is left.** So an edit is still lost if its only reader is removed, and its author is then put back. An attachment is not kept so, nor is a page that the quota has no room for beside newer ones. An edit that never went by a mailbox was never called left.

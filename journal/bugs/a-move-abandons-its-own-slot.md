@@ -11,6 +11,7 @@ State: fixed
 **Fix.** `Core.MayLeaveSlots` asks what `retire` asks. Both commands do up to three rounds of their own, within 15 s, and refuse if too few mailboxes have answered. A follower does that before it uses the code. `--no-sync` and `--leave-unread` are the owner's word that they are gone. [The design](../own-slots.md) has the options.
 
 **What failed on the way.** The command syncs in one process and moves in another, so the library has to do the round itself.
+A folder whose keystore was lost could then never follow, since it reaches no mailbox. It follows with a warning (`TestAFolderWithoutItsKeystoreWaitsForNoMailbox`).
 
 **Tests.** `TestAMoveFirstReadsTheMoversOwnSlots` and `TestAFollowerFirstReadsItsOwnSlots` failed before. `TestAFollowerCanDoWithoutDeadMailboxes` holds the way out.
 

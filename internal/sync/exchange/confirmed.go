@@ -56,6 +56,10 @@ func (b *Mailbox) isWorthKeeping(o *leftPart) bool {
 	if o.HoldsChunks() {
 		return b.x.lacksRoomFor(&Offer{items: []format.Item{o.Item}})
 	}
+	// With no peer left, the head is for the paper key alone. Any part would give a device that removes this one a doubt that only that key ends.
+	if len(r.Peers.All()) == 0 && !r.Rollback.MetCopy() && o.tops != nil && r.Acks.WasEverConfirmed(o.tops[r.ID()]) {
+		return false
+	}
 	return o.Kind == format.RevisionsItem && (o.tops == nil || o.tops[r.ID()] > r.Graph().Floor(r.ID()))
 }
 
