@@ -1540,7 +1540,11 @@ These await a second reader.
 
 ## The check of left edits
 
-These await a second reader.
+A second reader, a model, read these and ran none. It found `save` as strict, and these looser. They have not been mended.
+
+- `TestNoLeftEditIsLostOrMissed` is wider, but **weaker in part**. The 40 calm stories, which had no excuse, no longer run. Failures that end in `-after-delivery` or `-unknowing` are only logged, with no bound on their number. The calm test should run beside it.
+- `false-alarm` is **looser than its reason**. It excuses any device that lacks any removal by a backup's writer, not only one that the backup forgot.
+- `authentic` is looser, but sound. It does not require that the revision came from the device's own slot.
 
 | Test | Change | Why |
 |---|---|---|
