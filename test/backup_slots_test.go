@@ -75,30 +75,3 @@ func (c *community) expectNoOpeningKey(d *device) {
 	}
 	c.ok(errors.Join(s.Close(), folder.Unlock()))
 }
-
-// The first recovered device is lost before it has synced, and its own backup is all that is left.
-func TestASecondRecoveryReadsWhatTheFirstHadYetTo(t *testing.T) {
-	virtual(t, testASecondRecoveryReadsWhatTheFirstHadYetTo)
-}
-
-func testASecondRecoveryReadsWhatTheFirstHadYetTo(t *testing.T) {
-	c := newCommunity(t, 1, 1)
-	all := c.devices(2)
-	laptop := all[0]
-	c.set(laptop, "bank", "old")
-	c.turns(all...)
-	backup := c.backupOf(laptop)
-	c.set(laptop, "bank", "left")
-	c.turn(laptop)
-	c.ok(laptop.Close())
-
-	first := c.recovered(backup, keystead.Recovery{})
-	backup = c.backupOf(first)
-	c.ok(first.Close())
-	second := c.recovered(backup, keystead.Recovery{})
-	c.turns(second)
-	held, err := second.Held()
-	if c.ok(err); len(held) != 1 || held[0].Value != "left" {
-		t.Errorf("it holds %+v, with the doubts %v", held, c.status(second).Doubts)
-	}
-}

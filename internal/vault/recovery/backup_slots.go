@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"errors"
-	"slices"
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
@@ -15,8 +14,6 @@ import (
 var (
 	openingEntry   = []byte("backup opening key")
 	openingContext = format.Sum("backup opening key")
-	earlierEntry   = []byte("backup earlier keys")
-	earlierContext = format.Sum("backup earlier keys")
 	errOpeningKey  = errors.New("the backup's key to its writer's deposits is malformed")
 )
 
@@ -39,36 +36,3 @@ func (au *Auditor) TakeOpeningKey(paper *crypt.Author) (*crypt.OpeningKey, error
 	}
 	return (*crypt.OpeningKey)(plain), nil
 }
-
-// WithEarlierKeys adds the keys that the folder has had before, and still keeps. A removed device's slots may be sealed only to those.
-func WithEarlierKeys(d Scanner, keys []crypt.OpeningKey, paper *format.Identity, seal crypt.SealFunc) (Scanner, error) {
-	if len(keys) == 0 {
-		return d, nil
-	}
-	var plain []byte
-	for _, key := range keys {
-		plain = append(plain, key[:]...)
-	}
-	sealed, err := seal(paper, earlierContext, plain)
-	return adding{d, earlierEntry, sealed}, err
-}
-
-// TakeEarlierKeys is TakeOpeningKey for those.
-func (au *Auditor) TakeEarlierKeys(paper *crypt.Author) (keys []crypt.OpeningKey, err error) {
-	sealed, err := au.tx.Stored().Get(kv.Meta, earlierEntry)
-	if sealed == nil || err != nil {
-		return nil, err
-	}
-	au.tx.Put(kv.Meta, earlierEntry, nil)
-	plain, err := paper.Open(earlierContext, sealed)
-	if err != nil || len(plain)%len(crypt.OpeningKey{}) != 0 || len(plain) > maxEarlierKeys*len(crypt.OpeningKey{}) {
-		return nil, errOpeningKey
-	}
-	for key := range slices.Chunk(plain, len(crypt.OpeningKey{})) {
-		keys = append(keys, crypt.OpeningKey(key))
-	}
-	return keys, nil
-}
-
-// maxEarlierKeys is as many as a folder keeps.
-const maxEarlierKeys = 16

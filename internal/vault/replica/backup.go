@@ -24,11 +24,7 @@ func (r *Replica) dumpWithout(d recovery.Scanner, omit [][]byte) SignedDump {
 	self, link, now := r.self, r.link, r.local.Wall
 	if self.Link != (crypt.Secret{}) {
 		var err error
-		paper := r.trust.Roster().Paper.Identity
-		if d, err = recovery.WithOpeningKey(d, link.OpeningKey(), paper, r.cfg.Seal); err == nil {
-			d, err = recovery.WithEarlierKeys(d, r.envelopes.EarlierKeys(), paper, r.cfg.Seal)
-		}
-		if err != nil {
+		if d, err = recovery.WithOpeningKey(d, link.OpeningKey(), r.trust.Roster().Paper.Identity, r.cfg.Seal); err != nil {
 			return func(func(kv.Write) error) error { return err }
 		}
 	}

@@ -5,7 +5,7 @@ import { hint } from "./dom.js";
 import { chooseFingerprint, hasFingerprint, unlockByFingerprint } from "./fingerprint.js";
 import { scan } from "./scan.js";
 
-export { hadVault as hasLostVault } from "./port.js";
+export { hadVault as hasLostVault, noteRetired } from "./port.js";
 
 export const otherUnlocking = () => hasFingerprint() && button("Use fingerprint or face", unlockByFingerprint);
 

@@ -14,3 +14,6 @@ export const beforeSetup = () => null;
 
 /** @returns {{title: string, text: string, work: () => unknown}[]} */
 export const otherTools = () => [];
+
+/** Follows this device's retiring, before the page tells of it. */
+export const noteRetired = () => {};

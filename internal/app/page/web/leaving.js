@@ -3,6 +3,7 @@
 import { call, deadline, hasCode } from "./api.js";
 import { ask, button, explain, field, input, toast } from "./controls.js";
 import { badge, h, hint, named, p, row } from "./dom.js";
+import { noteRetired } from "./extras.js";
 import { remove } from "./membership.js";
 
 /** @param {Named} device */
@@ -37,8 +38,10 @@ export function retire() {
     async run({ passphrase }) {
       toast("Waiting for another device to take over.", "warning");
       call("retire", deadline(), { passphrase, signal: new AbortController().signal }).then(
-        (heir) =>
-          toast(["Retired: ", named(heir.name), " has taken over. Wipe this machine before you part with it."], "warning").classList.add("lasting"),
+        (heir) => {
+          noteRetired();
+          toast(["Retired: ", named(heir.name), " has taken over. Wipe this machine before you part with it."], "warning").classList.add("lasting");
+        },
         (error) => toast(refusals.find(([code]) => hasCode(error, code))?.[1] ?? explain(error), "alarm"),
       );
     },

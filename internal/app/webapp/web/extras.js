@@ -7,7 +7,7 @@ import { scan } from "./scan.js";
 import { askToPersist } from "./session.js";
 import { version } from "./version.js";
 
-export { hadVault as hasLostVault } from "./port.js";
+export { hadVault as hasLostVault, noteRetired } from "./port.js";
 
 export const otherUnlocking = () => hasFingerprint() && button("Use fingerprint or face", unlockByFingerprint);
 

@@ -11,6 +11,9 @@ function noteVault(has) {
   } catch {} // The disk is full. The next start notes it.
 }
 
+/** The worker says so too, but perhaps only after the page has shown it, when the owner may have left. */
+export const noteRetired = () => noteVault(false);
+
 /** @param {Worker} worker which runs worker.js */
 export function connect(worker) {
   /** @type {Map<number, (message: FromWorker) => void>} */
