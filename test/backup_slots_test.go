@@ -75,3 +75,30 @@ func (c *community) expectNoOpeningKey(d *device) {
 	}
 	c.ok(errors.Join(s.Close(), folder.Unlock()))
 }
+
+// The first recovered device is lost before it has synced, and its own backup is all that is left. That has no key
+// for the laptop's slot, so only the paper key opens it.
+func TestASecondRecoveryKeepsWhatTheFirstHadYetToRead(t *testing.T) {
+	virtual(t, testASecondRecoveryKeepsWhatTheFirstHadYetToRead)
+}
+
+func testASecondRecoveryKeepsWhatTheFirstHadYetToRead(t *testing.T) {
+	c := newCommunity(t, 1, 1)
+	all := c.devices(2)
+	laptop := all[0]
+	c.set(laptop, "bank", "old")
+	c.turns(all...)
+	backup := c.backupOf(laptop)
+	c.set(laptop, "bank", "left")
+	c.turn(laptop)
+	c.ok(laptop.Close())
+
+	first := c.recovered(backup, keystead.Recovery{})
+	backup = c.backupOf(first)
+	c.ok(first.Close())
+	second := c.recovered(backup, keystead.Recovery{})
+	c.turns(second)
+	if doubts := c.status(second).Doubts; len(doubts) != 1 || doubts[0].Reason != keystead.DoubtSealed {
+		t.Errorf("its doubts are %v", doubts)
+	}
+}
