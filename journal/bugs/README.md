@@ -1012,3 +1012,4 @@ Each of these has the argument why no program could do better, a second reading 
 - [Imports and exports left parts of logins out, unnamed](files-lost-logins-unnamed.md)
 - [A follower, a move or an undone purge gave a secret to another site or account](a-copied-record-paired-secrets-otherwise.md)
 - [Smaller faults of a second import](smaller-faults-of-a-second-import.md)
+- [A sync did not pass on what it signed last](a-sync-kept-what-it-signed-last.md)

@@ -122,6 +122,9 @@ func TestOneDeviceAtATime(t *testing.T) {
 		v.serve(today)
 		nas.upgrade()
 		rounds(nas, laptop)
+		if nas.status().Head != laptop.status().Head {
+			t.Error("the laptop's sync has not passed on what it signed on unlocking")
+		}
 		nas.expectOutdated("desk")
 		if laptop.peer("tablet").State != "removed" || nas.peer("phone").State != "removed" {
 			t.Error("a removal has not crossed between the versions")

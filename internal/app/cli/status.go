@@ -62,12 +62,19 @@ func (a *app) statusCmd() *cobra.Command {
 
 // status has the conflicts counted first, and a request to retire answered, if that needs no prompt.
 func (a *app) status() (keystead.Status, error) {
-	status, err := ask(a, ops.Status)
+	status, _, err := a.countedStatus()
+	return status, err
+}
+
+// countedStatus is status, and also reports whether the vault was unlocked for it.
+func (a *app) countedStatus() (status keystead.Status, unlocked bool, err error) {
+	status, err = ask(a, ops.Status)
 	if err != nil || !status.Uncounted && !slices.ContainsFunc(status.Devices, asksToRetire) || os.Getenv(console.EnvPassphraseFile) == "" {
-		return status, err
+		return status, false, err
 	}
-	_, _ = ask(a, ops.Conflicts) // If it fails, the status still says that they are uncounted.
-	return ask(a, ops.Status)
+	_, uncounted := ask(a, ops.Conflicts) // If it fails, the status still says that they are uncounted.
+	status, err = ask(a, ops.Status)
+	return status, uncounted == nil, err
 }
 
 // statusJSON is a status with what only the command knows.

@@ -53,12 +53,10 @@ func (a *app) sync(timeout time.Duration) error {
 			limit.Stop()
 		}
 		go words.List() // for the head's fingerprint
-		p := progress.Start("syncing")
-		_, verdict = call(a, ops.Sync, deadline)
-		if p.Stop(); time.Now().After(deadline) {
-			console.Warn("the round was not over after %v", timeout)
+		var status keystead.Status
+		if status, err = a.syncRounds(deadline, timeout, &verdict); err == nil {
+			err = a.reportSync(verdict, status)
 		}
-		err = a.reportSync(verdict)
 	}
 	switch {
 	case !errors.Is(err, context.Canceled) || !errors.Is(context.Cause(a.ctx), keystead.ErrUnreached):
@@ -69,16 +67,33 @@ func (a *app) sync(timeout time.Duration) error {
 	return silent
 }
 
+// syncRounds does a round, and returns the status after it. The last round's verdict is set even if that status fails.
+//
+// The round runs locked, so counting its conflicts may be the first unlock since its news came. The device then signs what
+// has fallen due, such as a checkpoint or a new address. Without a daemon, only a second round is sure to pass those on.
+func (a *app) syncRounds(deadline time.Time, timeout time.Duration, verdict *error) (keystead.Status, error) {
+	for first := true; ; first = false {
+		began, p := time.Now(), progress.Start("syncing")
+		_, *verdict = call(a, ops.Sync, deadline)
+		took := time.Since(began)
+		if p.Stop(); time.Now().After(deadline) {
+			console.Warn("the round was not over after %v", timeout)
+		}
+		if *verdict != nil && !fellShort(*verdict) {
+			return keystead.Status{}, fmt.Errorf("sync: %w", *verdict)
+		}
+		status, unlocked, err := a.countedStatus()
+		// A round that the deadline cuts short would turn a success into a failure.
+		mayRepeat := first && !errors.Is(*verdict, keystead.ErrUnreached) && time.Until(deadline) > 2*took
+		if err != nil || !unlocked || !mayRepeat || a.client.ViaDaemon() {
+			return status, err
+		}
+	}
+}
+
 // reportSync prints how a round has left the device, and returns the command's error.
-func (a *app) reportSync(verdict error) error {
-	if verdict != nil && !fellShort(verdict) {
-		return fmt.Errorf("sync: %w", verdict)
-	}
+func (a *app) reportSync(verdict error, status keystead.Status) error {
 	report, err := ask(a, ops.LastSync)
-	if err != nil {
-		return err
-	}
-	status, err := a.status()
 	if err != nil {
 		return err
 	}
