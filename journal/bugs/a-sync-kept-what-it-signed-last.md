@@ -7,7 +7,7 @@ State: fixed
 **How it showed.** With `KEYSTEAD_PASSPHRASE_FILE` and no daemon, `sync` said "in step", and yet the device had a checkpoint, a grant or a new address that no mailbox had. Those went out only with its next sync. In the test a second device then wrote a checkpoint of its own, and three rounds were too few. No edit was lost.
 
 **Cause.** The round runs locked. The command then unlocks to count conflicts, and the unlock signs whatever has fallen due. Only the last writes before the connections closed could deliver that, and nothing waited for them.
-0.8.0 has the same race: in 6 of 6 traced runs, the peer's next sync lacked what the laptop had signed. It won the race for the test's last checkpoint in all 6, where the code before this fix lost 6 of 12. What shifted those odds was not traced.
+0.8.0 has the same race: in 6 of 6 traced runs, the peer's next sync lacked what the laptop had signed. It won the race for the test's last checkpoint in all 6, where the code before this fix lost it in 8 of 12, and ended out of step in 6. What shifted those odds was not traced.
 
 **Wrong guess.** The sweep's new doubts. The only doubt in the failure was `held`, which the test expects.
 
