@@ -76,6 +76,23 @@ func TestACopiedMachineIsNotItsOriginal(t *testing.T) {
 			w.Fatalf("the copy is said to have made %+v, and the devices in doubt are %q", recent.Edits, unvouched(w, owner))
 		}
 	})
+	story("nor if he has another device remove it", func(w *world, original, copied *device) {
+		owner, helper := w.pair(original, w.blank(), "owner"), w.pair(original, w.blank(), "helper")
+		w.converge(original, copied, owner, helper)
+		w.ok(helper.RemoveDevice("d0"))
+		w.converge(helper, copied, owner)
+		w.ok(owner.RemoveDevice("copy"))
+		recent, err := owner.RecentChanges(time.Time{}, "copy")
+		if w.ok(err); len(recent.Edits) != 3 || !slices.Contains(unvouched(w, owner), "helper") {
+			w.Fatalf("the copy is said to have made %+v, and the devices in doubt are %q", recent.Edits, unvouched(w, owner))
+		}
+	})
+	story("a copy is not blamed for an original that the owner has removed", func(w *world, original, copied *device) {
+		owner := w.pair(original, w.blank(), "owner")
+		w.converge(original, copied, owner)
+		w.ok(owner.RemoveDevice("d0"))
+		onlyTheCopysEdit(w, owner)
+	})
 	story("nor the doubt, if he does that with a device that he has paired", func(w *world, original, copied *device) {
 		next := w.pair(original, w.blank(), "next")
 		w.ok(next.RemoveDevice("d0"))

@@ -10,8 +10,10 @@ State: fixed
 
 **Fix** (`device/naming/blame.go`). Edits are also blamed on a copy if it has removed their author, its original, or that has retired with no word from the owner. Pairings are doubted through those, and through any sponsor that was shed so, unless the owner has confirmed it.
 
+A second model tester then had another of the thief's devices sign that removal, which 0.8.0 would have seen through. So any removal of the original counts that the owner has neither made nor confirmed on this device.
+
 **Cost.** If a thief removes the device that paired the stolen one, all that this had paired are in doubt once he is removed.
 
 **What is left.** A shed sponsor's edits are not offered for undoing, since it may as well be the thief's victim, whose edits are the owner's. Its removal is shown as one to confirm, and `log --device` lists them.
 
-**Test.** Two stories of `TestACopiedMachineIsNotItsOriginal`.
+**Test.** Three stories of `TestACopiedMachineIsNotItsOriginal`.

@@ -13,7 +13,7 @@ import (
 // shed on the way must count too, although no renewal has ended them.
 
 // Blamed returns the identities whose edits may be those of whoever has a device. They are its machine's, and those of an
-// original that it has removed, or that has retired with no word from the owner. m may be nil.
+// original that it has removed, or that anyone has removed or retired with no word from the owner. m may be nil.
 func Blamed(c *core.Core, m *membership.Member) map[format.DeviceID]bool {
 	roster := c.Replica.Roster()
 	blamed := roster.Machine(m)
@@ -24,8 +24,10 @@ func Blamed(c *core.Core, m *membership.Member) map[format.DeviceID]bool {
 		if m = roster.Predecessor(m.Admission); m == nil || blamed[m.ID] {
 			continue
 		}
-		byCopy := slices.ContainsFunc(m.Removals, func(a *format.Revision) bool { return blamed[a.Author] })
-		if c.Replica.Eraser.IsRetired(m) || !byCopy && roster.Retirement(m) == nil {
+		shed := slices.ContainsFunc(m.Removals, func(a *format.Revision) bool {
+			return blamed[a.Author] || a.Author != roster.Paper.ID && a.Author != c.Replica.ID() && !c.Replica.Eraser.IsConfirmed(a)
+		})
+		if c.Replica.Eraser.IsRetired(m) || !shed && roster.Retirement(m) == nil {
 			break
 		}
 		maps.Copy(blamed, roster.Machine(m))
