@@ -8,6 +8,8 @@ The letter gives the kind: **L** lost data or a false "synced", **S** security, 
 
 ## Open
 
+- [A checkpoint drops a confirmed edit from the mailboxes before its week has ended](a-checkpoint-drops-a-confirmed-left-edit.md)
+- [A locked thief can end the use of a server that his device had offered](a-locked-thief-ends-an-offered-mailbox.md)
 - [A removed device can still use the server of `daemon --serve`](a-removed-device-keeps-the-home-servers-token.md)
 - [A device that seldom gets its processor leaves silent servers late](a-throttled-device-leaves-silent-servers-late.md)
 - [An attachment fills a phone's disk](an-attachment-fills-a-phones-disk.md)
@@ -34,8 +36,10 @@ The letter gives the kind: **L** lost data or a false "synced", **S** security, 
 - [An edit can expire early behind a large backlog](an-edit-expires-early-behind-a-large-backlog.md)
 - [An edit takes minutes if only the outer mailboxes deliver](an-edit-is-late-through-the-outer-mailboxes.md)
 - [An idle device spends more than its budget while a peer is away](idle-budget-is-missed-while-a-peer-is-away.md)
+- [Servers that pass only some traffic, and lies that convict nobody](lies-and-narrow-paths-that-are-still-open.md)
 - [One address can use up a month's traffic, and could fill a small disk](one-address-uses-up-a-month-or-a-small-disk.md)
 - [One client can spend what all gateways together may add to a mailbox](one-client-spends-what-all-gateways-may-add.md)
+- [`purge --now` does not name the backups from before a new paper key](purge-now-omits-backups-from-before-a-move.md)
 - [Rare scripts that the model rejects](rare-scripts-that-the-model-rejects.md)
 - [Rare failures of the simulator that have no holes](remainders-from-long-sweeps.md)
 - [What fixed bugs have left](remainders-of-fixed-bugs.md)
