@@ -40,6 +40,7 @@ The losers are `no-second-way-while-behind.patch`, `one-read-at-a-time-for-notic
 | 0.8.0 (`4a2f7737`) | 15.1; 13.7; 14.7 | 26.1; 22.8; 23.9 | 47.1; 36.0; 37.5 | 59; 49; 49 | 4,402; 1,808; 2,677 | 5,918; 5,446; 5,373 |
 | The six that were kept (`ba73aeb0`) | 4.2; 4.2; 4.0 | 7.6; 7.5; 7.0 | 9.6; 9.6; 8.7 | 19; 18; 18 | none | 5,032; 4,981; 4,921 |
 
+Three later runs of `d0f3c830`, which also has the sweep and the list of sites, had no violation, and a p99 of 10.4, 9.6 and 9.3 s.
 The processors were over 90% busy for 27 to 30 s of each good run, so what remains is the cost of a return. The host was quiet, and a busy one was not tried.
 In the study, on sixteen machines of 8 cores, 0.8.0 had no violation and a p99 of 7.4 s: the collapse needs starved devices.
 

@@ -17,3 +17,13 @@ These three failed again at 40addb00, after the fixes for [own slots](../own-slo
 
 - 10236 failed `left-lost`, with no warning. Backup of C. A removes B, leaves an edit, removes the stolen C, syncs and is lost. That backup is recovered.
 - 3153 failed `hand-over` at 87778f4f, as seed 10369 does on 0.8.0.
+
+**A later run.** At `d0f3c830`, 13 of seeds 1 to 2,000 of `sim --left` fail. The lower seeds were used while fixing. None of the 13 has been traced.
+
+| Check | Seeds |
+|---|---|
+| `left-lost`, with no doubt | 1218, 1697 |
+| `left-missed`: a sync succeeds without the edit | 897, 1326, 1353, 1927 |
+| `left-doubted` | 1130 |
+| An attachment is missing after every peer had confirmed its edit | 447, 577, 1139, 1187 |
+| `size`: a state of 53 kB | 388, 1901 |

@@ -22,7 +22,9 @@ func TestRestartFromAnotherFolderKeepsARelativePath(t *testing.T) {
 		startTerminal(t, h.home, `set -e; export KEYSTEAD_DIR=$PWD/laptop XDG_STATE_HOME=$PWD KEYSTEAD_NETWORK=servers-only
 			keystead daemon --serve `+rig.OwnAddress().String()+` --serve-flag=--deny-file=deny 2>log &
 			until grep -q msg=ready log; do kill -0 $!; sleep 0.05; done
-			mkdir elsewhere; (cd `+folder+`; keystead daemon restart || true) >said 2>&1; kill $! 2>/dev/null || true; wait $!`).exits(0)
+			mkdir elsewhere; (cd `+folder+`; keystead daemon restart || true) >said 2>&1
+			# The old daemon may be on its way out, and no longer catch the signal.
+			kill $! 2>/dev/null || true; wait $! || [ $? = 143 ]`).exits(0)
 		said, err := os.ReadFile(filepath.Join(h.home, "said"))
 		h.ok(err)
 		started := regexp.MustCompile(`as process (\d+)`).FindSubmatch(said)
