@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/pprof"
+	"time"
 )
 
 // profileName is where a server that starts now writes its CPU profile, if it is to.
@@ -18,17 +19,28 @@ func (r *serverRun) profileName() string {
 	return filepath.Join(r.share.Out, "profiles", fmt.Sprintf("%s-%d-at%.0f", r.plan.Role, r.index, r.log.now().Seconds()))
 }
 
-// profile writes this process's CPU profile, for as long as work is counted, and its heap profile at the end.
+// profileFirst is how long the first of a process's two CPU profiles lasts. After an outage, that is the work for which edits wait.
+const profileFirst = 8 * time.Second
+
+// profile writes this process's CPU profiles, for as long as work is counted, and its heap profile at the end.
 func (p *placement) profile(ctx context.Context, c clock, out, name string) error {
-	var cpu, heap bytes.Buffer
-	c.wait(ctx, workFrom(p.Workload))
-	if err := pprof.StartCPUProfile(&cpu); err != nil {
+	var first, later, heap bytes.Buffer
+	from := workFrom(p.Workload)
+	c.wait(ctx, from)
+	until := func(end time.Duration, cpu *bytes.Buffer) error {
+		if err := pprof.StartCPUProfile(cpu); err != nil {
+			return err
+		}
+		c.wait(ctx, end)
+		pprof.StopCPUProfile()
+		return nil
+	}
+	if err := errors.Join(until(from+profileFirst, &first), until(p.End(), &later)); err != nil {
 		return err
 	}
-	c.wait(ctx, p.End())
-	pprof.StopCPUProfile()
 	dir := filepath.Join(out, "profiles")
 	return errors.Join(pprof.WriteHeapProfile(&heap), os.MkdirAll(dir, 0o750),
-		os.WriteFile(filepath.Join(dir, "cpu-"+name), cpu.Bytes(), 0o600),
+		os.WriteFile(filepath.Join(dir, "cpu-first-"+name), first.Bytes(), 0o600),
+		os.WriteFile(filepath.Join(dir, "cpu-later-"+name), later.Bytes(), 0o600),
 		os.WriteFile(filepath.Join(dir, "heap-"+name), heap.Bytes(), 0o600))
 }
