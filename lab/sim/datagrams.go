@@ -84,9 +84,9 @@ func (d *device) newCarrier() *carrier {
 	}
 	world := &delivery.World{Wall: d.Wall, Rand: h.udp.source, Mono: func() time.Duration {
 		if d.asleep {
-			return d.sleptAt - d.slept
+			return d.counted(d.sleptAt - d.slept)
 		}
-		return d.w.env.Now - d.slept
+		return d.mono()
 	}}
 	return &carrier{Client: delivery.New(world, &d.tickets.Passes, delivery.Network(h.udp.network)), d: d, sockets: map[wire.Path]udpSocket{}}
 }
@@ -148,10 +148,7 @@ func (c *carrier) tell(event func()) {
 func (c *carrier) stepIn(delay time.Duration) {
 	c.timer++
 	timer := c.timer
-	c.d.w.env.After(delay, func() {
-		if c.timer != timer || c.d.carrier != c {
-			return
-		}
+	c.d.afterCounted(delay, func() bool { return c.timer == timer && c.d.carrier == c }, func() {
 		if c.due = false; !c.d.asleep {
 			c.step()
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/host/paths"
+	"keystead.example/keystead/internal/host/stall"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/lab/sim/env"
@@ -24,6 +25,9 @@ type hardware struct {
 
 	cost time.Duration // of handling one message; zero for an infinitely fast processor
 	jobs []job         // that wait for the processor; it is working on the first
+
+	meter   *stall.Meter  // of the world's run queue, if that replaces jobs
+	counted time.Duration // the latest time by that meter
 }
 
 type job struct {
@@ -39,7 +43,7 @@ const (
 
 func (d *device) hardware() *hardware {
 	if d.w.hardware[d] == nil {
-		d.w.hardware[d] = new(hardware)
+		d.w.hardware[d] = d.w.newHardware()
 	}
 	return d.w.hardware[d]
 }
@@ -83,7 +87,9 @@ func (d *device) spend(messages int) { d.process(messages, func() {}) }
 // Timers do not wait their turn, so they fire while the answer is still queued.
 func (d *device) process(messages int, do func()) {
 	h := d.hardware()
-	if h.cost == 0 && len(h.jobs) == 0 {
+	if d.w.queue != nil {
+		d.w.queue.add(job{messages, do}, h)
+	} else if h.cost == 0 && len(h.jobs) == 0 {
 		do()
 	} else if h.jobs = append(h.jobs, job{messages, do}); len(h.jobs) == 1 {
 		h.work(d.w)

@@ -72,11 +72,7 @@ func (d *device) plan(r *route, delay time.Duration, then func()) {
 	r.attempt++
 	r.due, r.parked = d.w.env.Now+delay, false
 	attempt := r.attempt
-	d.w.env.After(delay, func() {
-		if r.attempt == attempt && !r.unwanted {
-			then()
-		}
-	})
+	d.afterCounted(delay, func() bool { return r.attempt == attempt && !r.unwanted }, then)
 }
 
 // dialIn plans the route's next dial.
@@ -139,7 +135,7 @@ func (d *device) handshake(r *route) {
 		h.down.Bytes += links.ConnectionBytes / 2
 		w.env.Stats["bytes"] += links.ConnectionBytes
 		w.env.Stats["handshakes"]++
-		d.process(handshakeCost, func() {
+		d.processHandshake(r, func() {
 			if w.env.Now-r.dialled >= paths.LongestDial || !d.reaches(r.server) {
 				d.dialFailed(r)
 			} else if !r.unwanted {

@@ -26,6 +26,7 @@ type world struct {
 	links    uint64
 	hardware map[*device]*hardware
 	model    *model.Model
+	queue    *runQueue // nil if each device has its own processor
 
 	publisher publisher
 	ledger

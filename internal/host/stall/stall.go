@@ -7,7 +7,6 @@
 package stall
 
 import (
-	"runtime"
 	"sync"
 	"time"
 )
@@ -24,8 +23,10 @@ const (
 // Meter times the queue by sending a goroutine through it. It does so when it is read, and so never wakes an idle device.
 // It is safe for concurrent use, and the zero Meter is ready.
 type Meter struct {
+	// Processor, if set before the first use, replaces Go's clock and scheduler.
+	Processor Processor
+
 	mu       sync.Mutex
-	timer    *time.Timer
 	due      time.Time // when the next pass begins, or the latest did
 	running  bool
 	watchers int
@@ -45,10 +46,10 @@ type Reading struct {
 func (m *Meter) Since(began time.Time) Reading {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	now := time.Now()
+	now := m.processor().Now()
 	if !m.running && now.Sub(m.due) >= gap {
 		m.running, m.due = true, now
-		go m.pass()
+		m.processor().After(0, m.pass)
 	}
 	r := Reading{Stalled: m.total, Behind: now.Sub(m.slowAt) < mindFor}
 	if m.running {
@@ -65,7 +66,7 @@ func (m *Meter) Watch() (done func()) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.watchers++; !m.running {
-		m.passSoon(time.Now())
+		m.passSoon(m.processor().Now())
 	}
 	return func() {
 		m.mu.Lock()
@@ -75,19 +76,19 @@ func (m *Meter) Watch() (done func()) {
 }
 
 func (m *Meter) passSoon(now time.Time) {
-	if m.running, m.due = true, now.Add(gap); m.timer == nil {
-		m.timer = time.AfterFunc(gap, m.pass)
-	} else {
-		m.timer.Reset(gap)
-	}
+	m.running, m.due = true, now.Add(gap)
+	m.processor().After(gap, m.pass)
 }
 
 func (m *Meter) pass() {
-	woke := time.Now()
-	runtime.Gosched() // to the back of the queue, where what comes from the network waits too
+	woke := m.processor().Now()
+	m.processor().Yield(func() { m.passed(woke) })
+}
+
+func (m *Meter) passed(woke time.Time) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	now := time.Now()
+	now := m.processor().Now()
 	took := now.Sub(m.due)
 	// Some systems run an idle program's timers late. That is no queue, and must not keep the meter going.
 	if m.total, m.running = m.total+excess(took), false; took > prompt && now.Sub(woke) > prompt/10 {
