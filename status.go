@@ -83,6 +83,8 @@ type Status struct {
 	NewerFormat int `json:"newer_format"`
 	// OldStore is the folder with the vault that this device has left. It is deleted once no edit is local-only, or in browsers only.
 	OldStore string `json:"old_store,omitempty"`
+	// OldStoreStays says that it has edits which a move could not read. Only ForgetPurged then deletes it.
+	OldStoreStays bool `json:"old_store_stays,omitempty"`
 	// Unconfirmed lists the removals that the owner has to confirm on this device.
 	Unconfirmed []UnconfirmedRemoval `json:"unconfirmed"`
 	// Erasing is nil unless a device, one of those removals or the size of the history holds up erasing.
@@ -246,6 +248,7 @@ func (v *Vault) Status() (s Status, err error) {
 		v.describeBrowsers(c, &s)
 		backups = v.describeBackups(c, &s)
 		s.OldStore = v.driver.OldStore()
+		s.OldStoreStays = s.OldStore != "" && v.driver.OldStoreHasMore()
 		s.NoRoom = c.Replica.Wanted.WaitsForRoom()
 		s.Unconfirmed, s.Erasing = describeErasing(c)
 		s.AwaitsUnlock = s.Locked && !s.Joining && (c.Replica.Carried.HandingOver() || c.Replica.Basis.HoldsLastCopies())

@@ -1581,3 +1581,7 @@ Three model testers, none of whom wrote these tests, read the changes and ran no
 | Weaker | The test of a thief's useless grant, which now permits a doubt that he causes. The restored keeper's, which no longer checks the keeper. `supplier-expires-for-a-drawer`, whose story is easier. `roll`, `roll_named` and `unapproved_offline`, which accept exit 7. `syncWhileTheServersAreDown`, which no longer wants "synced" |
 
 `restored_offline`, `restored_needs_no_keys` and `copy_ahead_offline` now also acknowledge the doubt `own-slots`. `TestOneDeviceAtATime` gained a comparison of heads, which nobody else has read.
+
+## A second move
+
+`TestTheOldStoreStaysWithAnEditThatWasNotMoved` no longer wants a second move refused, since that [now keeps the store](bugs/a-second-move-deletes-moved-from.md). `TestLaterMovesKeepTheStoreWithAnUnreadEdit` wants the edit readable after it.

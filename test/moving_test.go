@@ -366,7 +366,6 @@ func testTheOldStoreStaysWithAnEditThatWasNotMoved(t *testing.T) {
 	if w.reopen(a); w.status(a).OldStore == "" {
 		t.Fatal("the last copy of an edit is deleted")
 	}
-	w.fails("a second move", a.ReplacePaperKey(w.context(a), passphrase, func(string) error { return nil }), keystead.ErrSolePurges)
 	if w.ok(a.ForgetPurged()); w.status(a).OldStore != "" {
 		t.Fatal("a final purge leaves the old store")
 	}

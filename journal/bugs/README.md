@@ -65,7 +65,6 @@ The letter gives the kind: **L** lost data or a false "synced", **S** security, 
 - [Importing a split export into its own vault adds a second login](a-split-export-adds-a-second-login.md)
 - [`devices retire` on 0.8.0 waits for ever for an upgraded heir, beside a lost attachment](an-old-leaver-waits-beside-a-lost-attachment.md)
 - [With no daemon, `status` can misjudge the backup folder after a move or an upgrade](status-misjudges-backups-with-no-daemon.md)
-- [A second move that does not wait deletes `moved-from`, with edits that the first could not read](a-second-move-deletes-moved-from.md)
 - [Two recoveries of one backup do not meet in a vault that has only own servers](two-recoveries-do-not-meet-on-own-servers.md)
 - [Seeds of the check of left edits that still fail](seeds-of-the-left-edit-check-that-still-fail.md)
 
@@ -871,6 +870,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [An app can make a vault whose paper key nobody has seen](mobile-lacks-three-options.md)
 - [Changing `--month-starts` forgot the month's traffic](month-day-forgets-the-traffic.md)
 - [`moved-from` was deleted with edits that the move could not read](moved-from-goes-with-unread-edits.md)
+- [A second move deleted `moved-from`, with edits that the first could not read](a-second-move-deletes-moved-from.md)
 - [`mv` left a folder whose name begins with a slash](mv-leaves-a-folder-with-a-slash.md)
 - [A nearly full mailbox refused a single password](nearly-full-mailbox-refuses-an-edit.md)
 - [New keys or a newcomer ended the doubt of a sole device that was put back](new-keys-or-a-newcomer-end-a-sole-devices-doubt.md)

@@ -1,16 +1,22 @@
-# A second move that does not wait deletes `moved-from`, with edits that the first could not read
+# A second move deleted `moved-from`, with edits that the first could not read
 
-State: open
+State: fixed
 
 **Found by** a model's reading, during [the fix for the first move](moved-from-goes-with-unread-edits.md). A test then showed it.
 
-**How it shows.** A device moves to a new paper key while it lacks the key of some edit, as in `TestTheOldStoreStaysWithAnEditThatWasNotMoved`. Its old store stays as `moved-from`, where the old paper key can read that edit.
-It then moves again, by `paper-key replace --no-sync` or `join --follow`. That deletes the store. The edit is lost unless another device has it.
+**How it showed.** A device moved to a new paper key while it lacked the key of some edit, so its old store stayed as `moved-from`. It then moved again, by `paper-key replace --no-sync` or `join --follow`. That deleted the store, and the edit with it.
+The new test found a second fault: no command could read that edit even while the store was there. Only a recovery can, and that refuses a store from which [grants have been taken](the-old-paper-key-opens-the-vault-that-was-left.md).
+By reading, a change of passphrase after one that was cut short deleted the store too. And `status` said that it stays "until another device has all".
 
-**Cause.** Only the move that waits looks at the old store's mark, and a folder has room for one `moved-from`.
+**Cause.** A folder had room for one `moved-from`, and only the move that waits looked at its mark.
 
-**Suggested fix,** not tried. Keep a marked store under another name, or refuse every move until `purge --now`.
+**Fix** (`driver/oldstore.go`). One function says whether a left store may go. If it may not, it moves inside the next one, as `moved-from/moved-from`. Changes of passphrase and keystore reach each. A marked store that has a grant for the paper key alone keeps all its grants, so a copy of it can be recovered.
 
-**Beside it,** by a model tester's reading: a marked store has no time limit. So purged values outlast their 30 days there, while `status` says that it stays "until another device has all".
+| Not chosen | Why |
+|---|---|
+| Refuse every move until `purge --now` | A thief can cause an unreadable edit, and `--no-sync` is for the hour after a theft |
+| Keep the first store, and not the second | The second is the net under a fault of its own move |
 
-**Test.** `TestASecondMoveKeepsTheStoreWithAnUnreadEdit`, for `--no-sync`. `join --follow` has none.
+**Cost.** Each later move adds a store until `purge --now`, and purged values stay that long. The old paper key opens all of a marked store, where it opened the keys that lead back from the unread edit's.
+
+**Tests.** `TestLaterMovesKeepTheStoreWithAnUnreadEdit` replaces the test that was expected to fail, for all three kinds of move. It reads the edit with the old paper key, and fails if the grants are taken out. The stores' suite moves twice.

@@ -8,10 +8,10 @@ State: fixed
 
 **Cause.** Only the new vault was asked whether anything would go.
 
-**Fix.** The move marks such a store, in that store, and it then stays until `purge --now`. A further `paper-key replace` refuses meanwhile.
+**Fix.** The move marks such a store, in that store, and it then stays until `purge --now`.
 
 **Cost.** A thief's unreadable edit keeps it too, and with it a grant to the old paper key. It also stays after a follower has brought the edit.
 
-**What is left.** A further move that does not wait, as with `--no-sync` or `join --follow`, still deletes it.
+**What was left.** A further move [still deleted it](a-second-move-deletes-moved-from.md).
 
 **Test.** `TestTheOldStoreStaysWithAnEditThatWasNotMoved`.

@@ -156,7 +156,9 @@ func (a *app) printWaiting(s keystead.Status) {
 	if s.AwaitsUnlock {
 		a.line("unlock:     this device may have edits that no other has, and can pass them on only while it is unlocked")
 	}
-	if s.OldStore != "" {
+	if s.OldStoreStays {
+		a.line("old vault:  kept in %s until `keystead purge --now`, with edits that this device could not read", s.OldStore)
+	} else if s.OldStore != "" {
 		a.line("old vault:  kept in %s until another device has all that is here", s.OldStore)
 	}
 	if s.NeedsRoll {

@@ -3,21 +3,26 @@ package driver
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"keystead.example/keystead/internal/device/errs"
-	"keystead.example/keystead/internal/host/storage"
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/recovery"
-	"keystead.example/keystead/internal/vault/replica"
 )
 
 // GiveWayTo closes both devices, and puts the next one's store in this one's place. It needs this one's lock.
 func (d *Driver) GiveWayTo(next *Driver) error {
-	if err := errors.Join(d.disarmDamaged(), d.shutPaperOutOfDamaged(), d.noteUnmoved()); err != nil {
+	if err := errors.Join(d.disarmDamaged(), d.noteUnmoved(), d.shutPaperOutOfDamaged()); err != nil {
 		return err
+	}
+	if !d.OldStoreHasMore() { // The store that takes its place has all that it had.
+		if err := d.folder.DropOld(); err != nil {
+			return err
+		}
+		d.hasOldStore = false
 	}
 	return next.View(func(*core.Core) error {
 		err := d.store.Supplant(next.store)
@@ -42,30 +47,27 @@ func (d *Driver) noteUnmoved() error {
 	return d.store.Commit([]kv.Write{mark})
 }
 
-// errOldStoreHasMore puts off a second move, which deletes the store that the first one left.
-var errOldStoreHasMore = errs.Also(errors.New(storage.OldDir+" has edits that this device could not read, and another move deletes it"), replica.ErrSolePurges)
-
-// CheckOldStoreMayGo fails if the store of the vault that was left may have the last copy of an edit. It needs the lock.
-func (d *Driver) CheckOldStoreMayGo() error {
-	if d.OldStore() != "" && d.oldStoreHasMore() {
-		return errOldStoreHasMore
+// OldStoreHasMore reports whether the store of a vault that was left may have the last copy of an edit. It needs the lock.
+func (d *Driver) OldStoreHasMore() bool {
+	if d.oldStoreStays {
+		return true
 	}
-	return nil
-}
-
-// oldStoreHasMore reports whether the store of the vault that was left may have the last copy of an edit. It needs the lock.
-func (d *Driver) oldStoreHasMore() bool {
-	var mark []byte
-	err := d.folder.AmendOld(func(disk kv.Disk) (_ []kv.Write, err error) {
-		mark, err = disk.Get(kv.Meta, unmovedKey)
+	err := d.amendOld(func(disk kv.Disk) ([]kv.Write, error) {
+		mark, err := disk.Get(kv.Meta, unmovedKey)
+		d.oldStoreStays = d.oldStoreStays || mark != nil
 		return nil, err
 	})
-	return mark != nil || err != nil && !isUseless(err)
+	return d.oldStoreStays || err != nil
+}
+
+// amendOld passes over the stores that will never load.
+func (d *Driver) amendOld(plan func(kv.Disk) ([]kv.Write, error)) error {
+	return errors.Join(slices.DeleteFunc(d.folder.AmendOld(plan), isUseless)...)
 }
 
 // shutPaperOutOfDamaged takes out of the damaged files the grants that guardOldStore will take out of the store. It needs the lock.
 func (d *Driver) shutPaperOutOfDamaged() error {
-	_, sealed, err := keys.ShutOutPaper(d.store)
+	_, sealed, err := shutOutPaper(d.store)
 	if err == nil {
 		err = d.folder.BlotFromDamaged(sealed...)
 	}
@@ -93,7 +95,7 @@ func (d *Driver) tendOldStore() {
 	if !d.hasOldStore || d.store.ReadOnly() || r.Joining() || r.IsRestored() || len(r.Peers.All()) == 0 || r.Newcomers.Missing() > 0 || r.Acks.WithoutBrowsers().LocalOnly() > 0 {
 		return
 	}
-	if d.oldStoreStays = d.oldStoreStays || d.oldStoreHasMore(); d.oldStoreStays {
+	if d.oldStoreStays = d.OldStoreHasMore(); d.oldStoreStays {
 		return
 	}
 	d.hasOldStore = false
@@ -111,27 +113,33 @@ func (d *Driver) wasRecovered() bool {
 // guardOldStore leaves the passphrase as the only way into the vault that was left, and has any keystore wrap its link key.
 // After a recovery, which replaces the passphrase without knowing it, not even that is left. It needs the lock.
 func (d *Driver) guardOldStore(recovered bool) error {
-	err := d.folder.AmendOld(func(disk kv.Disk) ([]kv.Write, error) {
+	return d.amendOld(func(disk kv.Disk) ([]kv.Write, error) {
 		own, err := d.guard.Disarm(disk, recovered)
 		if err != nil {
 			return nil, err
 		}
-		grants, _, err := keys.ShutOutPaper(disk)
+		grants, _, err := shutOutPaper(disk)
 		if isUseless(err) {
 			err = nil // Damage to its history must not keep the device's own keys in it.
 		}
 		return append(own, recovery.WithSpares(grants)...), err
 	})
-	if isUseless(err) {
-		return nil
-	}
-	return err
 }
 
-// changeOldStoresPassphrase fails if the vault that was left would still open with the old passphrase. It needs the lock.
+// shutOutPaper leaves a marked store whole. Only a recovery can read its unmoved edits, and that takes no store which lacks a grant.
+func shutOutPaper(disk kv.Disk) (writes []kv.Write, sealed [][]byte, err error) {
+	mark, err := disk.Get(kv.Meta, unmovedKey)
+	if err != nil {
+		return nil, nil, err
+	}
+	return keys.ShutOutPaper(disk, mark != nil)
+}
+
+// changeOldStoresPassphrase fails if a vault that was left would still open with the old passphrase. It needs the lock.
 func (d *Driver) changeOldStoresPassphrase(old, next []byte) error {
-	err := d.folder.AmendOld(func(disk kv.Disk) ([]kv.Write, error) {
-		return keys.RewrapIn(disk, func(wrapped crypt.Wrapped) (crypt.Wrapped, error) {
+	hasMore := d.OldStoreHasMore()
+	results := d.folder.AmendOld(func(disk kv.Disk) ([]kv.Write, error) {
+		writes, err := keys.RewrapIn(disk, func(wrapped crypt.Wrapped) (crypt.Wrapped, error) {
 			author, err := Unwrap(wrapped, old)
 			if err != nil {
 				return wrapped, err
@@ -142,10 +150,15 @@ func (d *Driver) changeOldStoresPassphrase(old, next []byte) error {
 			}
 			return wrapping(), nil
 		})
+		if hasMore && errors.Is(err, errs.ErrPassphrase) {
+			return d.guard.Disarm(disk, true) // The paper key needs no passphrase.
+		}
+		return writes, err
 	})
 	// A damaged store may yet give up its keys, and so may one with a third passphrase, from a change that was cut short.
-	if isUseless(err) || errors.Is(err, errs.ErrPassphrase) {
-		err = d.folder.DropOld() // The present one has all that it had.
+	err := errors.Join(results...)
+	if !hasMore && (isUseless(err) || errors.Is(err, errs.ErrPassphrase)) {
+		err = d.folder.DropOld() // The present one has all that they had.
 	}
 	if err != nil {
 		return fmt.Errorf("the old passphrase would still open the vault that this device has left: %w", err)

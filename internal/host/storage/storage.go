@@ -95,8 +95,9 @@ type Mover interface {
 	SettleMove() error
 	// OldDir returns the folder with the vault that was left, which opens only for reading, or "" if that is not kept.
 	OldDir() string
-	// AmendOld is AmendEarlier for that vault.
-	AmendOld(plan func(kv.Disk) ([]kv.Write, error)) error
+	// AmendOld is AmendEarlier for that vault, and for each one that was left before it. It returns a result for each.
+	AmendOld(plan func(kv.Disk) ([]kv.Write, error)) []error
+	// DropOld deletes them all.
 	DropOld() error
 }
 
@@ -163,7 +164,7 @@ type Placer interface {
 	Vacate() error
 	// SetAside is Vacate, and keeps the vault as an earlier store too.
 	SetAside(now time.Time) error
-	// Supplant closes both stores, and makes next, which is in NextDir, the vault. This one stays in OldDir.
+	// Supplant closes both stores, and makes next, which is in NextDir, the vault. This one stays in OldDir, with its own OldDir inside.
 	// After ErrMaybeSaved the folder has either vault, and after any other error this one.
 	Supplant(next Store) error
 }

@@ -59,7 +59,7 @@ func (f *Folder) SettleMove() (err error) {
 	case f.has(filepath.Join(nextDir, fileName)):
 		err = errors.Join(f.removeAtticOf(nextDir), os.RemoveAll(f.path(leavingDir)))
 	case f.has(leavingDir):
-		if err = errors.Join(f.removeAtticOf(leavingDir), f.moveDamagedTo(leavingDir), f.DropOld()); err == nil { // The store that takes its place has all that it had.
+		if err = errors.Join(f.removeAtticOf(leavingDir), f.moveDamagedTo(leavingDir), f.moveOldTo(leavingDir)); err == nil {
 			err = f.rename(leavingDir, oldDir)
 		}
 	}
@@ -67,6 +67,14 @@ func (f *Folder) SettleMove() (err error) {
 		return err
 	}
 	return os.RemoveAll(f.path(nextDir))
+}
+
+// moveOldTo hands OldDir, if there is one, to the vault that is being left.
+func (f *Folder) moveOldTo(dir string) error {
+	if !f.has(oldDir) {
+		return nil
+	}
+	return errors.Join(f.rename(oldDir, filepath.Join(dir, oldDir)), f.flushDir(f.path(dir)))
 }
 
 // removeAtticOf takes out of this folder's attic the files that a folder within it has, which are sealed to another paper key.
@@ -104,9 +112,12 @@ func isInsideVault(dir, name string) bool {
 	return errors.Join(err, nameErr, vaultErr) == nil && os.SameFile(own, named)
 }
 
-// AmendOld is AmendEarlier for the store in OldDir.
-func (f *Folder) AmendOld(plan func(kv.Disk) ([]kv.Write, error)) error {
-	return f.AmendEarlier(filepath.Join(oldDir, fileName), plan)
+// AmendOld is AmendEarlier for each store in OldDir.
+func (f *Folder) AmendOld(plan func(kv.Disk) ([]kv.Write, error)) (results []error) {
+	for dir := oldDir; f.has(dir); dir = filepath.Join(dir, oldDir) {
+		results = append(results, f.AmendEarlier(filepath.Join(dir, fileName), plan))
+	}
+	return results
 }
 
 // DropOld deletes OldDir, durably.

@@ -4,9 +4,11 @@ import (
 	"errors"
 	"io/fs"
 	"path"
+	"slices"
 	"strings"
 
 	"keystead.example/keystead/internal/host/storage"
+	"keystead.example/keystead/internal/lists"
 	"keystead.example/keystead/internal/vault/kv"
 )
 
@@ -93,12 +95,16 @@ func (f *folder) SettleMove() error { return f.inner(storage.NextDir).remove(any
 
 // Erase takes one transaction.
 func (f *folder) Erase() error {
+	olds, err := f.olds()
+	if err != nil {
+		return err
+	}
 	return f.editAll(Change{}, func(all []catalog) error {
 		for _, names := range all {
 			clear(names)
 		}
 		return nil
-	}, f.dir, f.inner(storage.NextDir).dir, f.inner(storage.OldDir).dir)
+	}, append(dirsOf(olds), f.dir, f.inner(storage.NextDir).dir)...)
 }
 
 func anyName(string) bool { return true }
@@ -110,15 +116,45 @@ func (f *folder) OldDir() string {
 	return ""
 }
 
-func (f *folder) AmendOld(plan func(kv.Disk) ([]kv.Write, error)) error {
-	old, err := f.inner(storage.OldDir).open(vaultName)
-	if err != nil {
-		return err
+// olds returns OldDir and those within it, the latest first. The last has no vault.
+func (f *folder) olds() (olds []*folder, err error) {
+	for old := f.inner(storage.OldDir); ; old = old.inner(storage.OldDir) {
+		names, err := old.names()
+		if olds = append(olds, old); err != nil || names[vaultName] == "" {
+			return olds, err
+		}
 	}
-	return old.amend(plan)
 }
 
-func (f *folder) DropOld() error { return f.inner(storage.OldDir).remove(anyName) }
+func dirsOf(folders []*folder) []string {
+	return lists.Map(folders, func(f *folder) string { return f.dir })
+}
+
+func (f *folder) AmendOld(plan func(kv.Disk) ([]kv.Write, error)) (results []error) {
+	olds, err := f.olds()
+	if err != nil {
+		return []error{err}
+	}
+	for _, folder := range olds[:len(olds)-1] {
+		old, err := folder.open(vaultName)
+		if err == nil {
+			err = old.amend(plan)
+		}
+		results = append(results, err)
+	}
+	return results
+}
+
+// DropOld begins with the innermost, so that a crash leaves none out of sight.
+func (f *folder) DropOld() error {
+	olds, err := f.olds()
+	for _, old := range slices.Backward(olds) {
+		if err == nil {
+			err = old.remove(anyName)
+		}
+	}
+	return err
+}
 
 // goesWithVault picks what a vault's paper key opens, which must not outlast that vault.
 func goesWithVault(name string) bool {

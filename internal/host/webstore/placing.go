@@ -55,15 +55,19 @@ func (s *store) SetAside(now time.Time) error {
 
 func (s *store) Supplant(successor storage.Store) error {
 	f, next := s.folder, successor.(*store)
-	if err := errors.Join(next.Vacate(), s.Vacate()); err != nil {
+	left, err := f.olds()
+	if err := errors.Join(err, next.Vacate(), s.Vacate()); err != nil {
 		return err
 	}
 	return f.editAll(Change{If: append(s.asLeft(), next.asLeft()...)}, func(all []catalog) error {
-		own, coming, old := all[0], all[1], all[2]
-		clear(old) // The store that takes its place has all that it had.
-		own.hand(old, goesWithVault)
+		own, coming, olds := all[0], all[1], all[2:]
+		clear(olds[len(olds)-1])
+		for i := len(olds) - 1; i > 0; i-- {
+			olds[i-1].hand(olds[i], anyName)
+		}
+		own.hand(olds[0], goesWithVault)
 		coming.hand(own, goesWithVault)
 		clear(coming)
 		return nil
-	}, f.dir, next.folder.dir, f.inner(storage.OldDir).dir)
+	}, append([]string{f.dir, next.folder.dir}, dirsOf(left)...)...)
 }

@@ -275,14 +275,22 @@ func leftVaultIsReadOnly(t *testing.T, m *Medium) {
 	keys, edit := put(kv.Meta, "keys", "of the vault that was left"), put(kv.Log, "1", "an edit")
 	d := create(t, m, keys, edit)
 	ok(t, d.move(put(kv.Meta, "keys", "next")))
-	ok(t, d.folder.AmendOld(func(kv.Disk) ([]kv.Write, error) { return []kv.Write{erase(keys)}, nil }))
-	folder, err := m.Lock(d.folder.OldDir(), false)
-	ok(t, err)
-	old, err := folder.Open()
-	ok(t, err)
-	model{}.with(edit).check(t, old)
-	fails(t, old.Commit([]kv.Write{keys}), storage.ErrReadOnly)
-	ok(t, errors.Join(old.Close(), folder.Unlock()))
+	ok(t, d.move(put(kv.Meta, "keys", "third")))
+	ok(t, errors.Join(d.folder.AmendOld(func(kv.Disk) ([]kv.Write, error) { return []kv.Write{erase(keys)}, nil })...))
+	dir := d.folder.OldDir()
+	for _, want := range []model{{}, model{}.with(edit)} {
+		folder, err := m.Lock(dir, false)
+		ok(t, err)
+		old, err := folder.Open()
+		ok(t, err)
+		want.check(t, old)
+		fails(t, old.Commit([]kv.Write{keys}), storage.ErrReadOnly)
+		dir = folder.OldDir()
+		ok(t, errors.Join(old.Close(), folder.Unlock()))
+	}
+	if ok(t, d.folder.DropOld()); m.holds("an edit") {
+		t.Error("the first vault is left")
+	}
 }
 
 func attachmentsLeaveRoom(t *testing.T, m *Medium) {
