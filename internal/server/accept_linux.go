@@ -36,6 +36,7 @@ type acceptor struct {
 	listener syscall.RawConn
 	loops    []*loop
 	dealt    int
+	hello    [512]byte
 
 	taken int           // since the backlog was last empty, or cut
 	since time.Duration // when the first of those was
@@ -114,13 +115,14 @@ func (a *acceptor) accept(listener int) error {
 		if a.taken++; a.taken == 1 {
 			a.since = a.server.now()
 		}
-		if a.server.web != nil && !speaksOurs(peek(fd)) {
+		hello := a.peek(fd)
+		if a.server.web != nil && !speaksOurs(hello) {
 			a.passOn(fd)
 			budget -= crowdDiscount - 1
 			continue
 		}
-		s := a.admit(fd, addrPort(from))
-		if s != nil && s.conn.account.unfinished() <= household {
+		s := a.admit(fd, addrPort(from), hello)
+		if s != nil && !s.forTicket && s.conn.account.unfinished() <= household {
 			budget -= crowdDiscount - 1
 		}
 		if s == nil {
@@ -135,25 +137,31 @@ func (a *acceptor) accept(listener int) error {
 }
 
 // admit returns a socket for fd, or nil if it is turned away.
-func (a *acceptor) admit(fd int, from netip.AddrPort) (s *socket) {
-	if a.server.mayShed() && datagram.SaysCanWait(peek(fd)) && a.server.sheds() {
+func (a *acceptor) admit(fd int, from netip.AddrPort, hello []byte) (s *socket) {
+	forTicket := datagram.SaysForTicket(hello)
+	if forTicket && a.ticketsQueue(from.Addr()) || datagram.SaysCanWait(hello) && a.server.mayShed() && a.server.sheds() {
 		a.server.month.Connection()
 		a.server.metrics.refused.canWait.note(from)
 		return nil
 	}
 	a.server.admit(from, func(c *conn) link {
 		a.dealt = (a.dealt + 1) % len(a.loops)
-		s = &socket{conn: c, loop: a.loops[a.dealt], fd: fd}
+		s = &socket{conn: c, loop: a.loops[a.dealt], fd: fd, forTicket: forTicket}
 		return s
 	})
 	return s
 }
 
-// peek looks at the ClientHello, which the kernel has waited for, up to its key shares.
-func peek(fd int) []byte {
-	hello := make([]byte, 512)
-	n, _, _ := syscall.Recvfrom(fd, hello, unix.MSG_PEEK) // A failure shows again when it is read.
-	return hello[:max(n, 0)]
+// ticketsQueue reports whether a dial for a ticket would join a long line. The first loop's stands for those of all.
+func (a *acceptor) ticketsQueue(from netip.Addr) bool {
+	line := lineFor(a.server.gate.unfinishedAt(SourceOf(from)) + 1)
+	return a.loops[0].waiting.tickets.longestWait(line, a.server.now()) >= ticketsWait
+}
+
+// peek looks at the ClientHello, which the kernel has waited for, up to its key shares. That is good until the next call.
+func (a *acceptor) peek(fd int) []byte {
+	n, _ := transfer(unix.SYS_RECVFROM, fd, a.hello[:], unix.MSG_PEEK) // A failure shows again when it is read.
+	return a.hello[:n]
 }
 
 // passOn gives a goroutine to what is probably a browser. If it is a device whose ClientHello came in pieces, it is served all the same.

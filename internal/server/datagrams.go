@@ -157,9 +157,11 @@ func (d *datagrams) Take(from udpport.Addr, b []byte) {
 		d.behindUntil.Store(int64(s.now() + behindFor))
 	}
 	d.mu.Lock()
+	unknown := d.udpServer.Counts.Unknown()
 	whole := d.udpServer.Take(time.Now(), from, b, r)
+	d.triage.noteDatagram(d.udpServer.Counts.Unknown() != unknown)
 	d.mu.Unlock()
-	if d.triage.noteDatagram(); !whole {
+	if !whole {
 		return
 	}
 	d.leased.Store(true)

@@ -53,6 +53,13 @@ func (a *account) unfinished() int64 {
 	return a.site().handshakes.Load()
 }
 
+// unfinishedAt is unfinished for a source that may have no account yet.
+func (g *gate) unfinishedAt(source Source) int64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.accounts[source.Site()].unfinished()
+}
+
 // admit returns a connection for a client at addr, or nil if there is no room.
 // The caller must call its ended method in the end.
 func (s *Server) admit(addr netip.AddrPort, newLink func(*conn) link) *conn {

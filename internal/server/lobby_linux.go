@@ -22,8 +22,18 @@ type lobby struct {
 }
 
 func (l *lobby) enter(s *socket) {
-	s.line = min(bits.Len64(uint64(s.conn.account.unfinished()))/2, len(l.lines)-1)
+	s.line = lineFor(s.conn.account.unfinished())
 	s.queued, s.came = l.lines[s.line].PushBack(s), s.conn.server.now()
+}
+
+func lineFor(unfinished int64) int { return min(bits.Len64(uint64(unfinished))/2, lobbyLines-1) }
+
+// longestWait returns how long the oldest in a line has waited.
+func (l *lobby) longestWait(line int, now time.Duration) time.Duration {
+	if oldest := l.lines[line].Front(); oldest != nil {
+		return now - oldest.Value.(*socket).came
+	}
+	return 0
 }
 
 func (l *lobby) leave(s *socket) {
@@ -51,6 +61,44 @@ func (l *lobby) call(now time.Duration) *socket {
 			return oldest
 		}
 		return line.Back().Value.(*socket)
+	}
+	return nil
+}
+
+// Dials that are only for a ticket have a lobby of their own, and one turn in ticketsEvery while others wait. Once a line of it
+// is ticketsWait long, newcomers are turned away: they will come again, and meanwhile hold no connection. See journal/lost-ticket-keys.md.
+const ticketsEvery, ticketsWait = 8, 500 * time.Millisecond
+
+// lobbies is both of a loop's.
+type lobbies struct {
+	usual, tickets lobby
+	calls          int
+}
+
+func (l *lobbies) of(s *socket) *lobby {
+	if s.forTicket {
+		return &l.tickets
+	}
+	return &l.usual
+}
+
+func (l *lobbies) call(now time.Duration) *socket {
+	first, second := &l.usual, &l.tickets
+	if l.calls++; l.calls%ticketsEvery == 0 {
+		first, second = second, first
+	}
+	if s := first.call(now); s != nil {
+		return s
+	}
+	return second.call(now)
+}
+
+// overdue returns a dial for a ticket that has waited so long that it had better come again, or nil.
+func (l *lobbies) overdue(now time.Duration) *socket {
+	for i := range l.tickets.lines {
+		if l.tickets.longestWait(i, now) >= handshakeGrace {
+			return l.tickets.lines[i].Front().Value.(*socket)
+		}
 	}
 	return nil
 }

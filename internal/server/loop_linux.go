@@ -53,7 +53,7 @@ type loop struct {
 	inbox []*socket
 
 	sockets []*socket // by descriptor
-	waiting lobby
+	waiting lobbies
 	retry   *time.Timer
 	workers []*worker // idle ones
 	stopped bool
@@ -215,11 +215,19 @@ func (l *loop) handle(e unix.EpollEvent) {
 
 // startHandshakes returns how many it has started. It closes those on its way whose client has gone.
 func (l *loop) startHandshakes() (started int) {
-	if rest := l.restUntil - l.server.now(); rest > 0 && l.server.datagrams.Load().behind() {
+	for range workPerYield {
+		s := l.waiting.overdue(l.server.now())
+		if s == nil {
+			break
+		}
+		s.conn.abort(l.server.metrics.refused.canWait)
+		s.close()
+	}
+	if rest := l.restUntil - l.server.now(); rest > 0 && l.server.datagrams.Load().needsTheCore() {
 		l.retry.Reset(rest)
 		return 0
 	}
-	for placeless, gone := 0, 0; started < handshakesPerTurn && placeless < len(l.waiting.lines); {
+	for placeless, gone := 0, 0; started < handshakesPerTurn && placeless < lobbyLines; {
 		now := l.server.now()
 		s := l.waiting.call(now)
 		if s == nil {

@@ -97,7 +97,7 @@ func (m *metrics) register(s *Server, registry prometheus.Registerer, logger *sl
 	for outcome, count := range map[string]*uint64{
 		"request": &counts.Requests, "ask": &counts.Asks, "sent": &counts.Sent, "junk": &counts.Junk, "bad_ticket": &counts.Refused,
 		"stale": &counts.Stale, "repeated": &counts.Repeated, "no_lease": &counts.Reset, "address_rate": &counts.Limited, "no_room": &counts.Full,
-		"byte_rate": &counts.Indebted,
+		"byte_rate": &counts.Indebted, "crossed": &counts.Crossed,
 	} {
 		opts := prometheus.CounterOpts{Name: prefix + "datagrams_total", Help: "Datagrams, by what became of them.", ConstLabels: prometheus.Labels{"outcome": outcome}}
 		auto.NewCounterFunc(opts, func() (n float64) {

@@ -27,6 +27,8 @@ type socket struct {
 	loop     *loop
 	tls      *tls.Conn
 
+	forTicket bool // its ClientHello says that it is only for one
+
 	// The loop's own.
 	queued *list.Element // in loop.waiting
 	line   int           // likewise
@@ -65,7 +67,7 @@ func (s *socket) attend() {
 	case s.aborted.Load():
 		s.close()
 	case s.tls == nil && s.queued == nil:
-		s.loop.waiting.enter(s)
+		s.loop.waiting.of(s).enter(s)
 	case s.resumed.Swap(false) && s.conn.receive(nil, &s.loop.batch):
 		if s.ended {
 			s.close()
@@ -77,7 +79,7 @@ func (s *socket) attend() {
 
 func (s *socket) start(place *list.Element) {
 	l := s.loop
-	l.waiting.serve(s)
+	l.waiting.of(s).serve(s)
 	s.tls, s.worker = tls.Server(s, s.conn.server.tls), l.takeWorker(s, place)
 	s.conn.tls = s.tls
 	l.sockets = append(l.sockets, make([]*socket, max(0, s.fd+1-len(l.sockets)))...)
@@ -171,7 +173,7 @@ func (s *socket) close() {
 		s.shake() // fails, and calls close again
 		return
 	}
-	s.loop.waiting.leave(s)
+	s.loop.waiting.of(s).leave(s)
 	if s.tls != nil {
 		// Closing alone would leave it watched while a child process holds a copy.
 		_ = s.loop.watch(unix.EPOLL_CTL_DEL, s.fd, 0, 0)

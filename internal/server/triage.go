@@ -2,6 +2,7 @@ package server
 
 import (
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"keystead.example/keystead/internal/proto/datagram"
@@ -15,6 +16,8 @@ const (
 	leastDeferral, deferralSpread = 3 * time.Second, time.Second
 	// Others take the port's reader to be behind for behindFor after it last was.
 	behindFor = 50 * time.Millisecond
+	// unknownSpan is about how many datagrams show whether the server lacks its keys.
+	unknownSpan = 1024
 )
 
 // triage puts off check-ins that bring no edit, while the port's reader is behind. Each costs as much as ten reads, with its notices.
@@ -24,10 +27,22 @@ type triage struct {
 	others   int
 	deferred int
 	calls    int // that could have been dropped
+
+	// unknown is the share of late datagrams whose ticket or lease was unknown, in parts of unknownSpan². lacksKeys says that it is over a quarter.
+	unknown   int
+	lacksKeys atomic.Bool
 }
 
 // noteDatagram counts every one that is read.
-func (t *triage) noteDatagram() { t.others = min(t.others+1, 4*admitEvery) }
+func (t *triage) noteDatagram(unknown bool) {
+	t.others = min(t.others+1, 4*admitEvery)
+	if t.unknown -= t.unknown / unknownSpan; unknown {
+		t.unknown += unknownSpan
+	}
+	if mostly := t.unknown > unknownSpan*unknownSpan/4; mostly != t.lacksKeys.Load() {
+		t.lacksKeys.Store(mostly)
+	}
+}
 
 // wait returns how long a request's sender is to wait, or 0.
 func (t *triage) wait(request wire.Message, behind bool) time.Duration {
@@ -56,6 +71,9 @@ func (t *triage) drops(p *wire.Packet) bool {
 
 // behind reports whether a mailbox has lately had more datagrams than it could read. Any goroutine may ask.
 func (d *datagrams) behind() bool { return d.behindWithin(0) }
+
+// needsTheCore reports whether handshakes are to leave it to the reader. One that is behind with refusals is helped by nothing but handshakes.
+func (d *datagrams) needsTheCore() bool { return d.behind() && !d.triage.lacksKeys.Load() }
 
 func (d *datagrams) behindWithin(ago time.Duration) bool {
 	return d != nil && max(d.server.now()-ago, 0) < time.Duration(d.behindUntil.Load())

@@ -2,6 +2,7 @@ package server
 
 import (
 	"testing"
+	"time"
 
 	"keystead.example/keystead/internal/proto/datagram"
 	"keystead.example/keystead/internal/proto/wire"
@@ -24,7 +25,7 @@ func TestOnlyBareCheckInsMakeWayAndOnlyForOthers(t *testing.T) {
 		served := 0
 		for range requests {
 			for range 1 + c.others {
-				triage.noteDatagram()
+				triage.noteDatagram(false)
 			}
 			if triage.wait(c.request, c.behind) == 0 {
 				served++
@@ -55,6 +56,19 @@ func TestOnlyCallsAreDroppedAndNotAllOfThem(t *testing.T) {
 		}
 		if passed != c.passed {
 			t.Errorf("%s: %d of %d passed, want %d", name, passed, packets, c.passed)
+		}
+	}
+}
+
+func TestAReaderThatIsBehindWithRefusalsDoesNotHoldHandshakesBack(t *testing.T) {
+	d := &datagrams{server: &Server{started: time.Now()}}
+	d.behindUntil.Store(int64(time.Hour))
+	for _, oneIn := range []int{100, 2, 100} {
+		for i := range 4 * unknownSpan {
+			d.triage.noteDatagram(i%oneIn == 0)
+		}
+		if d.needsTheCore() != (oneIn == 100) {
+			t.Errorf("with one in %d refused, handshakes are paced: %v", oneIn, d.needsTheCore())
 		}
 	}
 }

@@ -115,6 +115,7 @@ func (r *route) knock(connectBy time.Time) {
 	dialer := transport.Dialer{
 		AsksTicket: r.device.delivery.WantsTicket(r.Path),
 		CanWait:    r.device.delivery.Dialling(r.Path),
+		ForTicket:  r.device.delivery.DiallingForTicket(r.Path),
 		Dial:       func(ctx context.Context, _, _ string) (net.Conn, error) { return r.reach(ctx, connectBy) },
 	}
 	go func() {

@@ -36,6 +36,8 @@ type Dialer struct {
 	AsksTicket bool
 	// CanWait lets an overloaded server turn this dial away before others.
 	CanWait bool
+	// ForTicket says that the dial only replaces a refused ticket, and may wait behind all others.
+	ForTicket bool
 	// Failures counts the dials of this server that have failed in a row. Each begins at another of a name's addresses.
 	Failures int
 	// Patient says that the server has answered before, so that its silence more likely shows a queue than a wrong address.
@@ -332,6 +334,9 @@ func (d Dialer) tlsConfig(key wire.Key) *tls.Config {
 	}
 	if d.CanWait {
 		datagram.SayCanWait(config)
+	}
+	if d.ForTicket {
+		datagram.SayForTicket(config)
 	}
 	return config
 }

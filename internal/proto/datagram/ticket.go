@@ -34,6 +34,15 @@ func SayCanWait(config *tls.Config) { config.NextProtos = append(config.NextProt
 // SaysCanWait reports whether the start of a ClientHello says so. It needs no parser, since a client gains nothing by a false match.
 func SaysCanWait(hello []byte) bool { return bytes.Contains(hello, []byte(canWaitALPN)) }
 
+// forTicketALPN is another such sign.
+const forTicketALPN = "keystead-r"
+
+// SayForTicket follows Offer. It tells a server that the client dials only to replace a refused ticket, that nobody waits for the new one, and that it will come again if it is turned away.
+func SayForTicket(config *tls.Config) { config.NextProtos = append(config.NextProtos, forTicketALPN) }
+
+// SaysForTicket is SaysCanWait for that sign.
+func SaysForTicket(hello []byte) bool { return bytes.Contains(hello, []byte(forTicketALPN)) }
+
 // KnowsFlags reports whether a client can read a Welcome that says Alone or NearCap.
 func KnowsFlags(state *tls.ConnectionState) bool {
 	return state.NegotiatedProtocol == ALPN || state.NegotiatedProtocol == ticketlessALPN

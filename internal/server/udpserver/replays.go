@@ -3,6 +3,7 @@ package udpserver
 import (
 	"bytes"
 	"encoding/binary"
+	"hash/maphash"
 	"net/netip"
 	"slices"
 	"time"
@@ -60,6 +61,25 @@ func (s *Server) SetFloors(saved []byte) {
 	for ; len(saved) >= 16; saved = saved[16:] {
 		s.floors.put(s.now, binary.BigEndian.Uint64(saved), floor(binary.BigEndian.Uint64(saved[8:])))
 	}
+}
+
+// crossWithin is longer than a first try's patience, and shorter than the wait until a third.
+const crossWithin = 800 * time.Millisecond
+
+// fingerprint is the same for the tries of one request, until any part of a reply has reached the device and changed its ticket.
+func (s *Server) fingerprint(pass *datagram.Pass, whole []byte) uint32 {
+	return uint32(maphash.Bytes(s.leases.seed, whole)^maphash.Bytes(s.leases.seed, pass.Secret[:])) | 1
+}
+
+// crosses reports whether a try only repeats one that is being served, or whose answer is on its way. A server that is behind
+// answers later than devices repeat, and would otherwise serve most requests twice. A third try is served, in case that answer was lost.
+func (s *Server) crosses(from Addr, fingerprint uint32) bool {
+	l := s.leases.at(from)
+	if l == nil || l.request != fingerprint || s.now-l.heard >= crossWithin || s.config.Behind == nil || !s.config.Behind() {
+		return false
+	}
+	l.request = 0
+	return true
 }
 
 const (

@@ -47,9 +47,12 @@ type Config struct {
 
 // Counts says what has become of datagrams.
 type Counts struct {
-	Requests, Asks, Sent                                           uint64
+	Requests, Asks, Sent, Crossed                                  uint64
 	Junk, Refused, Stale, Repeated, Reset, Limited, Indebted, Full uint64
 }
+
+// Unknown returns how many have come with a ticket or a lease that the server does not know.
+func (c *Counts) Unknown() uint64 { return c.Refused + c.Reset }
 
 // Server is not safe for concurrent use.
 type Server struct {
@@ -184,10 +187,16 @@ func (s *Server) request(now time.Time, from Addr, data []byte, r *Request) bool
 		return s.turnAway(from, s.responder.Refuse(data), &s.Counts.Junk)
 	}
 	s.floors.put(s.now, pass.Device, floorOf(&piece))
+	fingerprint := s.fingerprint(pass, whole)
+	if s.crosses(from, fingerprint) {
+		s.Counts.Crossed++
+		return false
+	}
 	l := s.grant(pass, from, proved)
 	if l == nil {
 		return s.turnAway(from, s.responder.Refuse(data), &s.Counts.Full)
 	}
+	l.request = fingerprint
 	s.Counts.Requests++
 	pass.SentTo(network, now)
 	*r = Request{Member: l.member(), Message: m, Payer: from.Remote.Addr(), from: from, serial: l.serial, reply: datagram.Reply{
@@ -245,6 +254,9 @@ func (s *Server) Answer(r *Request, m wire.Message) {
 
 // Busy answers a request by asking for another try after a wait.
 func (s *Server) Busy(r *Request, wait time.Duration) {
+	if l := s.leases.at(r.from); l != nil && l.serial == r.serial {
+		l.request = 0 // The next try has been asked for.
+	}
 	r.Answered = true
 	s.send(r.party(), s.responder.Busy(&r.reply.Pass, r.reply.Try, wait))
 }

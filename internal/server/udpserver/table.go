@@ -29,8 +29,9 @@ type lease struct {
 	challenge     uint16
 	allowance     uint16 // bytes that may be sent unasked
 	proved        bool
-	dialing       bool // a Dial is being repeated
-	laden         bool // it has just been sent a Packet that is more than a token
+	dialing       bool   // a Dial is being repeated
+	laden         bool   // it has just been sent a Packet that is more than a token
+	request       uint32 // the fingerprint of the request that brought it, or 0: see crosses
 }
 
 func (l *lease) member() Member { return Member{l.channel, idOf(l.device)} }

@@ -87,7 +87,7 @@ func (l *line) hasBulk() bool {
 // givenUp reports whether datagrams have gone unanswered for so long that the server should be dialled too.
 func (c *Client) givenUp(l *line) bool {
 	if l.since == 0 || l.refused {
-		return l.refused
+		return l.refused && !c.awaitsRenewal(l)
 	}
 	least := dialAfter
 	if c.heardAt >= l.since || isCheckIn(l.request) || l.indirect {
@@ -159,7 +159,7 @@ func (c *Client) Opened(path wire.Path, trip time.Duration) {
 		l.lingers = 0
 	}
 	l.conn, l.owed, l.trip, l.usedAt, l.hungUpAt, l.summoned = opening, 0, trip, c.now, 0, false
-	if !l.open {
+	if l.beginBrief(); !l.open {
 		if l.flight != nil && !l.flight.test {
 			l.flight = nil
 		}
@@ -178,7 +178,9 @@ func (c *Client) Opened(path wire.Path, trip time.Duration) {
 	}
 	c.do(l, Action{Verb: Moved})
 	if request == nil {
-		c.do(l, Action{Verb: Missed})
+		if !l.brief {
+			c.do(l, Action{Verb: Missed})
+		}
 		if l.overdue || l.resets > 1 {
 			c.do(l, Action{Verb: Deafened})
 		}
@@ -302,6 +304,8 @@ func (c *Client) Closed(path wire.Path) {
 		if c.down(l); was == dialling {
 			c.testInstead(l)
 		}
+	case l.forTicket && l.reached:
+		c.notePutOff(l)
 	case l.canWait && l.reached:
 		c.noteShed(l)
 	case c.givenUp(l):

@@ -51,7 +51,7 @@ func (c *Client) launch(l *line) {
 // tendFlight sends the try that is due.
 func (c *Client) tendFlight(l *line) {
 	f := l.flight
-	if f == nil || f.lost && !c.due(c.afterQueue(f.from)+f.wait) || !c.due(f.from+f.wait) {
+	if f == nil || l.lacksTicket() && !l.byConn && l.conn < opening || f.lost && !c.due(c.afterQueue(f.from)+f.wait) || !c.due(f.from+f.wait) {
 		return
 	}
 	if f.answered {
@@ -155,7 +155,7 @@ func (c *Client) takeProgress(l *line, p datagram.Progress) {
 	f := l.flight
 	latest := p.Try == len(f.sentAt)-1
 	if p.Refused {
-		l.refused = l.refused || !f.answered && l.since != 0
+		c.takeRefusal(l)
 		return
 	}
 	c.noteAnswer(l)

@@ -31,6 +31,7 @@ type line struct {
 	record
 	watch
 	connection
+	renewal
 	detour
 	gate
 }
@@ -180,7 +181,7 @@ func (l *line) noteUnreachable() {
 
 // tend does what is due on a line.
 func (c *Client) tend(l *line) {
-	if l.byConn || l.conn >= opening {
+	if c.endBrief(l); l.byConn || l.conn >= opening {
 		c.testIfIdle(l)
 	} else {
 		c.openIfCarried(l)

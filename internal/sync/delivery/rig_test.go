@@ -219,6 +219,7 @@ func (r *rig) onConn(s *server, d time.Duration, do func()) {
 func (r *rig) dial(s *server) {
 	r.dials++
 	s.canWait = r.Dialling(s.path)
+	s.canWait = r.DiallingForTicket(s.path) || s.canWait
 	r.knock(s, 0, r.WantsTicket(s.path))
 }
 
