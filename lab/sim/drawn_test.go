@@ -18,7 +18,7 @@ func TestEveryCommandIsDrawnBySomeGenerator(t *testing.T) {
 	for seed := range uint64(300) {
 		random := scripts.Random(seed)
 		for _, script := range []string{
-			random, scripts.Copies(seed), scripts.Left(seed), scripts.Phones(seed), scripts.Tangles(seed), scripts.Thieves(seed),
+			random, scripts.Copies(seed), scripts.Left(seed), scripts.OnePath(seed), scripts.Phones(seed), scripts.Tangles(seed), scripts.Thieves(seed),
 			scripts.Traitor(seed, lies), scripts.WithTurns(random, "turns any"), scripts.WithUpgradeMidway(random),
 		} {
 			for command := range strings.FieldsFuncSeq(script, func(r rune) bool { return r == '\n' || r == ';' }) {

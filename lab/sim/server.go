@@ -27,6 +27,7 @@ type server struct {
 	lastID  uint32
 	udpPort
 	hiding
+	pinching
 
 	store, backup *mailbox.MemStore
 	boxes         *mailbox.Boxes
@@ -192,6 +193,9 @@ func (s *server) forward(from *conn, to uint32, m wire.Message) {
 }
 
 func (s *server) emit(c *conn, m wire.Message) {
+	if m = s.pinch(m); m == nil {
+		return
+	}
 	if s.dripping {
 		c.drip(m)
 	} else if s.liar == nil {
@@ -247,7 +251,7 @@ func (s *server) truth() {
 	for _, c := range s.conns {
 		c.dripAll()
 	}
-	s.hidden = nil
+	s.hidden, s.pinching = nil, pinching{}
 	s.frozen, s.dripping, s.liar, s.twin, s.victims = false, false, nil, nil, nil
 }
 

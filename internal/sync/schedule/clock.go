@@ -57,6 +57,7 @@ func (s *Scheduler) nextWake() time.Duration {
 	add(s.speaker.answerAt, s.speaker.announceAt, s.rival.hint.At, s.speaker.holdersHintAt, s.speaker.pushAt, s.boxes.shareAt, s.downloads.PullAt, s.uploads.Deadline(), clock.After(s.serving.servedAt, gauge.TurnFor))
 	for kind := range link.Lanes {
 		add(s.downloads.Deadlines(kind))
+		add(s.downloads.SearchDeadlines(kind)...)
 	}
 	for _, p := range s.peers.All {
 		add(s.calls.replyBy(p), p.Calls.At, p.ReachCheck.At, p.RecallAt, p.IntroduceAt, p.UnconfirmedAt, p.StalledAt, p.BusyUntil)

@@ -322,11 +322,12 @@ func (s *Scheduler) takeRequest(p *peer.Peer, m peer.Delivery) {
 	// On a slow path a request is often overtaken by its sender's next statement.
 	switch last := &p.Requests[m.Purpose]; {
 	case slices.Compare(at[:], last[:]) > 0:
-		if *last = at; m.Purpose == format.Ask {
+		if p.NoteRequest(m.Purpose, at); m.Purpose == format.Ask {
 			s.calls.spoke(p, m.Contact)
 		} else {
 			s.downloads.Spoke(p, m.Contact) // A reader times its own pulls.
 		}
+	case m.Purpose != format.Ask && p.TakeOvertaken(m.Purpose, at):
 	case at == *last && !s.peers.Copied(p) && s.clock.Within(p.SpokeAt, tuning.LiveFor):
 		return // One greeting has come by two relays.
 	case m.Stated == nil || !s.clock.Throttle(&p.IndulgedAt, time.Second):

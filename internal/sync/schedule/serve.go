@@ -62,9 +62,12 @@ func (sv *serving) servePull(r peer.Request) {
 	}
 	letter.Purpose, letter.Serial = format.Answer, r.Serial
 	var nodes []*history.Node
-	if r.Purpose == format.Pull {
+	switch {
+	case r.Purpose == format.Pull:
 		nodes = sv.encloseBacklog(letter, p, r.Asker())
-	} else {
+	case s.peers.Repeated(r):
+		x.OfferChunks(letter, s.replica.Chunks.WantsOf(r.Letter), 0) // The last answer may have been too large for its path.
+	default:
 		x.OfferChunks(letter, s.replica.Chunks.WantsOf(r.Letter), min(sv.inlineLimit(p), exchange.InlineLimit)) // An edit cannot pass a letter.
 	}
 	s.links.SendTo(r.Contact, s.peers.Seal(letter, nodes, p.Known))
@@ -78,7 +81,14 @@ func (sv *serving) encloseBacklog(letter *format.Letter, p *peer.Peer, asker *re
 	if s.clock.Within(p.EnclosedAt, tuning.HolderWait) && p.Known.Echoed < p.EnclosedWith {
 		room = tuning.NarrowInline
 	}
+	// The last answer may have been too large for its path. An offer is small, and lets the peer look for a better one.
+	if s.clock.Within(p.InlinedAt, tuning.HolderWait) && !s.replica.Graph().Cover(p.Inlined.Author, asker.Frontier, history.Likely).HasRef(p.Inlined) {
+		room = 0
+	}
 	nodes := s.x.EncloseBacklog(letter, s.peers.UrgentActs(peer.InReply, p), p.Known, asker, room)
+	if len(nodes) > 0 {
+		p.Inlined, p.InlinedAt = nodes[0].Ref, s.clock.Now
+	}
 	if len(letters.Within(nodes, letters.NodeSize, 2*tuning.NarrowInline)) < len(nodes) {
 		p.EnclosedLast = nodes[len(nodes)-1].Ref
 		p.EnclosedAt, p.EnclosedWith = s.clock.Now, s.replica.Statement().Counter

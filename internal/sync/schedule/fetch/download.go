@@ -38,6 +38,7 @@ type Downloader struct {
 	KeepAt       time.Duration
 	trials       clock.Retry
 	scouting     scouting
+	searches     [link.Lanes]search
 	stalledSince time.Duration // when the request left that was last given up
 	// beforeTrial is the source that gave way to a trial, and goes on if that fails.
 	beforeTrial [link.Lanes]*peer.Source
@@ -180,6 +181,7 @@ func (dn *Downloader) Download() {
 		if dn.stalled(l) {
 			l.source.Pace.Stalled(dn.links.TransferPatience())
 			dn.preferLiveLinks(kind)
+			dn.noteDry(kind, max(l.pulledAt, l.MovedAt))
 			if l.pull == 0 || !dn.clock.Within(l.pulledAt, tuning.LiveFor) {
 				dn.racePaths(l)
 			}
@@ -190,6 +192,7 @@ func (dn *Downloader) Download() {
 		}
 		sure := func(src *peer.Source) bool { return src.Link != l.source.Link && dn.doubt(src) == 0 }
 		if l.source != nil && (dn.drips(l.source) || dn.clock.Passed(dn.tardyAt(l)) && !dn.links.Full()) {
+			dn.noteDry(kind, max(l.pulledAt, l.MovedAt))
 			if slices.ContainsFunc(dn.candidates(kind), sure) {
 				dn.failLane(kind)
 			} else {
@@ -201,6 +204,9 @@ func (dn *Downloader) Download() {
 		}
 		if dn.replica.Self().Standing() != membership.Removed && (kind == link.PageLane && behind || kind == link.ChunkLane && len(dn.replica.Wanted.MissingChunks()) > 0) {
 			dn.fill(kind)
+			dn.searchPaths(kind)
+		} else {
+			dn.searches[kind] = search{}
 		}
 	}
 	if dn.Fetching() {
@@ -424,22 +430,30 @@ func (dn *Downloader) partial() *local.PartialChunks {
 
 // pull asks a peer for what this device lacks. It answers with that if it is little, and otherwise with an offer.
 func (dn *Downloader) pull(kind int) {
-	l, purpose := &dn.lanes[kind], format.Pull
+	l := &dn.lanes[kind]
 	if kind == link.ChunkLane {
-		purpose = format.PullChunks
-		l.source.Peer.AskedFor, l.source.Lacked = map[format.Hash]bool{}, nil
+		l.source.Lacked = nil
+	}
+	l.source.Peer.Offers[kind] = nil
+	l.pull, l.pulledAt, l.pulled = dn.sendPull(l.source.Peer, dn.address(l.source, kind), kind), dn.clock.Now, true
+}
+
+// sendPull returns the serial of the request.
+func (dn *Downloader) sendPull(p *peer.Peer, to link.Contact, kind int) uint64 {
+	purpose := format.Pull
+	if kind == link.ChunkLane {
+		purpose, p.AskedFor = format.PullChunks, map[format.Hash]bool{}
 		for _, h := range dn.replica.Wanted.MissingChunks() {
-			l.source.Peer.AskedFor[h] = true
+			p.AskedFor[h] = true
 		}
 	}
-	p := l.source.Peer
 	letter := dn.replica.Enclose(dn.x.Letter(purpose), dn.peers.UrgentActs(peer.InReply, p), nil)
 	if kind == link.ChunkLane {
 		letter.Lacks = dn.replica.Offers.LacksIn(p.Stretch)
 	}
-	l.pull, l.pulledAt, l.pulled, p.OwedAck = letter.Serial, dn.clock.Now, true, false
-	p.Offers[kind] = nil
-	dn.links.SendTo(dn.address(l.source, kind), dn.peers.Seal(letter, nil, p.Known))
+	p.OwedAck = false
+	dn.links.SendTo(to, dn.peers.Seal(letter, nil, p.Known))
+	return letter.Serial
 }
 
 // address returns where to send a request. After a failure the peer may be on another connection.

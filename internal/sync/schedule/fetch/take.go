@@ -34,7 +34,9 @@ func (dn *Downloader) TakeOffer(p *peer.Peer, m peer.Delivery) {
 		return
 	}
 	if kind < 0 {
-		dn.takeLateOffer(p, m)
+		if !dn.takeProbedOffer(p, m) {
+			dn.takeLateOffer(p, m)
+		}
 		return
 	}
 	l := &dn.lanes[kind]
@@ -85,6 +87,7 @@ func (dn *Downloader) TakePiece(src *peer.Source, piece *format.Piece, read Page
 		if !offered || laneOf(item) != kind {
 			continue
 		}
+		dn.takeProbedPiece(src, kind, piece)
 		l, offset := &dn.lanes[kind], int(piece.Offset)
 		asked := slices.IndexFunc(l.Spans, func(r gauge.Span) bool { return r.ID == piece.ID && r.Offset == offset })
 		if asked >= 0 && l.source == src && offset+len(piece.Data) == l.Spans[asked].End {
@@ -132,6 +135,9 @@ func (dn *Downloader) addPiece(src *peer.Source, kind int, item format.Item, off
 		return false
 	}
 	dn.clock.Sooner(&dn.KeepAt, tuning.KeepWithin)
+	if len(data) >= scoutSize || dn.slow() {
+		dn.noteFed(kind)
+	}
 	if end == int(item.Size) {
 		dn.takeItem(src, kind, item, dn.partial().Remove(item.ID), read)
 	}
@@ -152,11 +158,17 @@ func (dn *Downloader) takeRefusal(src *peer.Source, kind int, piece *format.Piec
 			p.BusyUntil, src.Fails[kind], l.Spans = 0, 0, nil
 			return
 		}
+		if dn.refusedInVain(kind, l.Spans[0].At) {
+			p.BusyUntil, p.IdleAt, l.Spans = 0, dn.clock.Now, nil
+			return
+		}
 		l.release()
 	case src.Deposit && kind == link.ChunkLane:
+		dn.noteDenied(kind)
 		src.Offer(kind).Pass(piece.ID)
 		l.Drop(piece.ID)
 	case src.Deposit:
+		dn.noteDenied(kind)
 		dn.failLane(kind)
 	case !dn.peers.Copied(p): // Another copy may have it.
 		p.Offers[kind] = nil
@@ -236,6 +248,7 @@ func (dn *Downloader) KeepArrivals() {
 // Progressed notes that something new has come from a peer.
 func (dn *Downloader) Progressed(p *peer.Peer) {
 	dn.RetrySources()
+	dn.noteFed(link.PageLane)
 	dn.reviewDue, p.OwedAck = true, true
 	if p.Presence != peer.Here {
 		dn.peers.WaitsForNews(p)

@@ -61,6 +61,8 @@ type Peer struct {
 	// Requests is the latest request served of each purpose, and IndulgedAt when an older one last was.
 	Requests   [format.PullRange + 1][2]uint64
 	IndulgedAt time.Duration
+	// skipped has a bit for each serial just below that of the latest request, which has yet to come.
+	skipped [format.PullRange + 1]uint64
 	repeats
 	briefing
 
@@ -76,7 +78,10 @@ type Peer struct {
 	SaidFullAt time.Duration
 	// EnclosedLast ends the last long backlog that rode in an answer to it. It outlasts the peer's restarts.
 	EnclosedLast format.Ref
-	BusyUntil    time.Duration // it is giving its attachments to another peer
+	// Inlined is the first of the revisions that last rode in an answer to it, at InlinedAt.
+	Inlined   format.Ref
+	InlinedAt time.Duration
+	BusyUntil time.Duration // it is giving its attachments to another peer
 
 	CopiedAt    time.Duration // when it last said that a copy of it is running
 	RestoredAt  time.Duration // or that it was restored, as a copy does at first

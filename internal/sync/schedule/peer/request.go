@@ -34,6 +34,29 @@ func (t *Table) Answerable(r Request) bool {
 	return r.Link.Open && t.Get(r.Peer.Known.ID) == r.Peer
 }
 
+// NoteRequest follows the latest request of a purpose, which is named by its statement's counter and its serial.
+func (p *Peer) NoteRequest(purpose format.Purpose, at [2]uint64) {
+	last, skipped := &p.Requests[purpose], &p.skipped[purpose]
+	if step := at[1] - last[1]; at[0] == last[0] {
+		*skipped = *skipped<<step | (1<<step-1)&^1
+	} else {
+		*skipped = ^uint64(1)
+	}
+	*last = at
+}
+
+// TakeOvertaken reports, once for each, whether a request is one that a later request has overtaken by a quicker path.
+// The quicker path may be the one that drops the answers.
+func (p *Peer) TakeOvertaken(purpose format.Purpose, at [2]uint64) bool {
+	last := p.Requests[purpose]
+	bit := uint64(1) << (last[1] - at[1])
+	if at[0] != last[0] || p.skipped[purpose]&bit == 0 {
+		return false
+	}
+	p.skipped[purpose] &^= bit
+	return true
+}
+
 // A peer on a quick link soon asks again by another path. It is not answered again while the first answer may
 // still be on its way.
 
@@ -56,7 +79,7 @@ func (t *Table) HoldRepeat(r Request) bool {
 		return false
 	case r.Superseded && t.links.Narrow() && t.links.Full() && !t.Copied(p):
 		return true // It has lain in a queue, and its sender has moved on.
-	case p.Answered[r.Purpose].request == r.Mail:
+	case p.Answered[r.Purpose].request.Mail == r.Mail:
 		return false // It is waiting for others, to be answered together.
 	case t.MustWait(r):
 		p.Held[r.Purpose] = &r
@@ -66,9 +89,14 @@ func (t *Table) HoldRepeat(r Request) bool {
 	if !t.repeats(r) || !t.clock.Within(last.at, tuning.HolderWait) {
 		last.Again = clock.Retry{}
 	}
-	last.at, last.request, last.changes = t.clock.Now, r.Mail, t.replica.Changes()
+	last.at, last.request, last.changes = t.clock.Now, r.Delivery, t.replica.Changes()
 	last.Again.BackOff(t.clock.Now, tuning.RepeatGap, tuning.MaxStall)
 	return false
+}
+
+// Repeated reports whether the request that is being answered has been answered before.
+func (t *Table) Repeated(r Request) bool {
+	return r.Peer.Answered[r.Purpose].Again.Gap > tuning.RepeatGap
 }
 
 // MustWait reports whether the answer to an earlier request may be queued, on this device's link or on the peer's.
@@ -77,13 +105,17 @@ func (t *Table) MustWait(r Request) bool {
 	if t.links.Jammed() && !t.links.Own.HasLeft(last.at) {
 		return true
 	}
+	// After two answers, a pull by yet another link is a search for a path. It gets only an offer, which is no longer than itself.
+	if r.Purpose != format.Ask && t.Repeated(r) && last.request.Link != r.Link {
+		return false
+	}
 	return last.Again.At > t.clock.Now && t.repeats(r) && t.replica.Offers.HasRevisionsFor(r.Asker()) && !t.links.Leaving && !t.MayBeCopied(r.Peer)
 }
 
 // answer is the latest of one purpose that a peer was given.
 type answer struct {
 	at      time.Duration
-	request *replica.Mail
+	request Delivery
 	changes uint64      // to what this device held by then
 	Again   clock.Retry // before which the same request waits
 }
@@ -91,7 +123,7 @@ type answer struct {
 // repeats reports whether nothing has changed on either side since the same request was answered.
 func (t *Table) repeats(r Request) bool {
 	last := &r.Peer.Answered[r.Purpose]
-	m := last.request
+	m := last.request.Mail
 	if m == nil || last.changes != t.replica.Changes() || !slices.Equal(m.Want, r.Want) || !slices.Equal(m.Marks, r.Marks) {
 		return false
 	}

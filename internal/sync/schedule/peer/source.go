@@ -27,11 +27,21 @@ type Source struct {
 	Pace      gauge.Pace
 	Fails     [link.Lanes]int
 	Retry     [link.Lanes]clock.Retry
+	Probes    [link.Lanes]Probe
 	// CarriedAt is when this way last brought the peer's latest statement, and Written is the peer's last revision in that.
 	CarriedAt time.Duration
 	Written   uint64
 	// Lacked is the chunks that were missing at its last pull, once it has answered with none.
 	Lacked map[format.Hash]bool
+}
+
+// Probe is the latest request by which a search has tried a source: a pull with a Serial, or else a Span.
+type Probe struct {
+	At     time.Duration
+	Serial uint64
+	Span   gauge.Span
+	// Idle says that the request could not be refused, and Refused that it is to be sent again so.
+	Idle, Refused bool
 }
 
 // LatePull is a request for an offer that was given up.
