@@ -68,6 +68,8 @@
 //   - A transfer fails only for lack of progress. Now and then the device tries another source, and it keeps the
 //     quicker. If one stalls or drips, the device greets its peer by every path at once. The peer answers the first
 //     copy, which shows the quickest path.
+//   - A transfer that has failed and gets nothing probes each open path in turn. If none delivers, the device and its
+//     peers use every inner rank.
 //   - What has arrived of an item is kept, also on disk, and any source of the same item can finish it. Nothing of it
 //     is used until it is whole and checked. An upload goes on from what the mailbox says it has.
 //   - A reader says `brief` until it meets a queue, and is served at once. Of the others, an author serves one and
