@@ -62,7 +62,7 @@ func (s *Server) ServeDatagrams(port udpport.Port, dir string) {
 		Random: bufio.NewReader(rand.Reader), Send: d.send, Admits: d.admits, Quota: s.welcome().Quota,
 		Connected: func(channel wire.Name) bool { return len(s.hub.list(channel)) > 0 },
 		Leases:    s.limits.Leases, AddrDatagramRate: s.limits.AddrDatagramRate, AddrByteRate: s.limits.AddrByteRate,
-		Traffic: s.traffic, Started: s.started, NearCap: s.nearCap, Behind: d.behind, IsGateway: s.isGateway,
+		Traffic: s.traffic, Started: s.started, NearCap: s.nearCap, Behind: d.behind, Crowded: s.ticketsQueue, IsGateway: s.isGateway,
 	}
 	if s.intercept == nil {
 		d.reader, _ = s.handler.(PromptReader)

@@ -69,6 +69,9 @@ func (l *lobby) call(now time.Duration) *socket {
 // is ticketsWait long, newcomers are turned away: they will come again, and meanwhile hold no connection. See journal/lost-ticket-keys.md.
 const ticketsEvery, ticketsWait = 8, 500 * time.Millisecond
 
+// From a wait of ticketsCrowd on, refusals ask devices not to make such dials yet.
+const ticketsCrowd = 100 * time.Millisecond
+
 // lobbies is both of a loop's.
 type lobbies struct {
 	usual, tickets lobby
@@ -101,6 +104,22 @@ func (l *lobbies) overdue(now time.Duration) *socket {
 		}
 	}
 	return nil
+}
+
+// reviewTickets sends away the dials for tickets that are overdue, and notes whether those of small sites are queueing.
+func (l *loop) reviewTickets() {
+	now := l.server.now()
+	for range workPerYield {
+		s := l.waiting.overdue(now)
+		if s == nil {
+			break
+		}
+		s.conn.abort(l.server.metrics.refused.canWait)
+		s.close()
+	}
+	if max(l.waiting.tickets.longestWait(0, now), l.waiting.tickets.longestWait(1, now)) >= ticketsCrowd {
+		l.server.ticketsQueueUntil.Store(int64(now + behindFor))
+	}
 }
 
 // grace returns how long s may keep its place. In a crowd that goes by its round trip, so that

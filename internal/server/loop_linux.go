@@ -215,14 +215,7 @@ func (l *loop) handle(e unix.EpollEvent) {
 
 // startHandshakes returns how many it has started. It closes those on its way whose client has gone.
 func (l *loop) startHandshakes() (started int) {
-	for range workPerYield {
-		s := l.waiting.overdue(l.server.now())
-		if s == nil {
-			break
-		}
-		s.conn.abort(l.server.metrics.refused.canWait)
-		s.close()
-	}
+	l.reviewTickets()
 	if rest := l.restUntil - l.server.now(); rest > 0 && l.server.datagrams.Load().needsTheCore() {
 		l.retry.Reset(rest)
 		return 0

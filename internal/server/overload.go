@@ -20,6 +20,9 @@ const (
 	strainedTurn = 4
 )
 
+// ticketsQueue reports whether dials for tickets have just been found waiting. A datagram that says so costs far less than turning a dial away.
+func (s *Server) ticketsQueue() bool { return s.now() < time.Duration(s.ticketsQueueUntil.Load()) }
+
 // sheds reports whether a dial that can wait is turned away, by a server that mayShed.
 func (s *Server) sheds() bool {
 	g, now := &s.gate, s.now()

@@ -73,6 +73,7 @@ type Server struct {
 	indebted chan struct{} // a connection waits for traffic to be paid for
 
 	handshakes        handshakes
+	ticketsQueueUntil atomic.Int64 // a time.Duration
 	checkIns, fetches *turns
 
 	draining context.Context // ends when no more connections are wanted

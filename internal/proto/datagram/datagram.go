@@ -54,6 +54,8 @@ const (
 	TypeToGateway
 	// TypeUrgent is a request that somebody waits for. It is in the clear, so that a server's system can queue it apart.
 	TypeUrgent
+	// TypeCrowded is TypeRefused from a server that has more dials for tickets than it can serve.
+	TypeCrowded
 )
 
 // TypeOf returns a datagram's type, or 0 if it is empty or too large.

@@ -70,6 +70,7 @@ type Progress struct {
 	Stale   bool          // the latest try's stamp was too low. The next will be higher
 	Busy    time.Duration // try again after this long
 	Refused bool          // datagrams will not do: dial. Anyone on the path can forge this
+	Crowded bool          // with Refused: a dial that can wait would be turned away
 }
 
 // NewExchange returns false if m cannot go by datagram. The exchange updates the ticket.
@@ -123,8 +124,8 @@ func (x *Exchange) Take(b []byte) (p Progress, ok bool) {
 	for _, t := range slices.Backward(x.tries) {
 		p.Try = t.number
 		switch {
-		case TypeOf(b) == TypeRefused && bytes.Equal(b[1:], t.id[:]) && t.got == 0 && !t.refused:
-			t.refused, p.Refused = true, true
+		case (TypeOf(b) == TypeRefused || TypeOf(b) == TypeCrowded) && bytes.Equal(b[1:], t.id[:]) && t.got == 0 && !t.refused:
+			t.refused, p.Refused, p.Crowded = true, true, TypeOf(b) == TypeCrowded
 			return p, true
 		case TypeOf(b) == TypeReply && len(b) > replyOverhead:
 			if text, err := t.key.Open(nil, b[1:1+nonceSize], b[1+nonceSize:], t.id[:]); err == nil {

@@ -14,7 +14,7 @@ import (
 //
 //	request  type ticket try[23] index {stamp[6] count data}
 //	reply    type nonce[24] {kind ...}, with the request's try as associated data
-//	refused  type try[23]
+//	refused  type try[23], and crowded likewise
 //
 // A try's data, over its first count pieces, is: have[2], name[16] unless have is zero, a frame, zeros.
 const (
@@ -112,6 +112,15 @@ func (r *Responder) Admit(request []byte, now time.Time) (Pass, bool) {
 // Refuse returns the answer to a request whose ticket is of no use. It is not sealed, so it proves nothing.
 func (r *Responder) Refuse(request []byte) []byte {
 	return append(append(r.out[:0], byte(TypeRefused)), request[1+TicketSize:requestHead-1]...)
+}
+
+// RefuseInACrowd is Refuse, and also asks the device to put its dial off. An urgent request is only refused.
+func (r *Responder) RefuseInACrowd(request []byte) []byte {
+	answer := r.Refuse(request)
+	if TypeOf(request) != TypeUrgent {
+		answer[0] = byte(TypeCrowded)
+	}
+	return answer
 }
 
 // Piece is one datagram of a try. Those from Count up are padding.

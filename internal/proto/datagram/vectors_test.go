@@ -44,6 +44,7 @@ func TestVectors(t *testing.T) {
 	}
 	x.Urgent = true
 	add("a later try of that ReadBox, urgent", x.Try(e.random, testTime, 0)...)
+	add("crowded, for the second try", e.RefuseInACrowd(padded[0]))
 	const file = "testdata/vectors.txt"
 	if *update {
 		must(0, os.WriteFile(file, out.Bytes(), 0o600))

@@ -22,7 +22,7 @@ const (
 // Addr is both ends of a datagram.
 type Addr = udpport.Addr
 
-// Config sets up a Server. All but Quota, NearCap, Behind, Connected, IsGateway and Traffic is required.
+// Config sets up a Server. All but Quota, NearCap, Behind, Crowded, Connected, IsGateway and Traffic is required.
 type Config struct {
 	Random  io.Reader
 	Send    func(to Addr, b []byte)   // must not keep b, or call the Server
@@ -31,6 +31,8 @@ type Config struct {
 	NearCap func() bool
 	// Behind reports whether datagrams wait to be read, or are being dropped.
 	Behind func() bool
+	// Crowded reports whether dials for tickets are queueing.
+	Crowded func() bool
 	// Connected reports whether a channel has a connection. Without it nobody is told that he is alone.
 	Connected func(wire.Name) bool
 
@@ -153,7 +155,9 @@ func (s *Server) Take(now time.Time, from Addr, data []byte, r *Request) bool {
 func (s *Server) request(now time.Time, from Addr, data []byte, r *Request) bool {
 	pass, network := &s.pass, datagram.NetworkOf(from.Remote.Addr())
 	var ok bool
-	if *pass, ok = s.responder.Admit(data, now); !ok || !s.config.Admits(pass) {
+	if *pass, ok = s.responder.Admit(data, now); !ok && s.config.Crowded != nil && s.config.Crowded() {
+		return s.turnAway(from, s.responder.RefuseInACrowd(data), &s.Counts.Refused)
+	} else if !ok || !s.config.Admits(pass) {
 		return s.turnAway(from, s.responder.Refuse(data), &s.Counts.Refused)
 	}
 	proved := pass.Proves(network, now)

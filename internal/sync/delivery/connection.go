@@ -305,7 +305,8 @@ func (c *Client) Closed(path wire.Path) {
 			c.testInstead(l)
 		}
 	case l.forTicket && l.reached:
-		c.notePutOff(l)
+		increment(&l.sheds)
+		c.putOff(l)
 	case l.canWait && l.reached:
 		c.noteShed(l)
 	case c.givenUp(l):

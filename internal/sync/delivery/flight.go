@@ -155,7 +155,7 @@ func (c *Client) takeProgress(l *line, p datagram.Progress) {
 	f := l.flight
 	latest := p.Try == len(f.sentAt)-1
 	if p.Refused {
-		c.takeRefusal(l)
+		c.takeRefusal(l, p.Crowded)
 		return
 	}
 	c.noteAnswer(l)

@@ -181,6 +181,7 @@ func (l *line) noteUnreachable() {
 
 // tend does what is due on a line.
 func (c *Client) tend(l *line) {
+	c.resumeRenewal(l)
 	if c.endBrief(l); l.byConn || l.conn >= opening {
 		c.testIfIdle(l)
 	} else {

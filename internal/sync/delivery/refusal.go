@@ -16,28 +16,30 @@ const (
 	aloneFor = 4 * time.Second
 	// A dial that is turned away comes again within askEvery, which keeps the promise once the crowd has gone, and up to renewalSpread sooner.
 	renewalSpread = 10 * time.Second
-	// mostPutOff bounds the dials for a ticket that a mailbox may turn away. The next is an ordinary one, whose failure calls for a stand-in.
-	mostPutOff = 10
+	// mostSheds bounds the dials for a ticket that a mailbox may turn away. The next is an ordinary one, whose failure calls for a stand-in.
+	mostSheds = 6
 )
 
 // renewal is what a line knows while it replaces a ticket that was refused.
 type renewal struct {
 	forTicket bool          // the latest dial has said that it is only for that
 	pressing  bool          // or else it has not, since somebody waits
-	putOff    uint8         // how many such dials have been turned away
-	renewAt   time.Duration // before which no further one is made
+	sheds     uint8         // how many such dials have been turned away
+	renewAt   time.Duration // when a renewal that has been put off begins again
 	brief     bool          // the connection was made for a ticket, and the line has yet to decide whether to keep it
 }
 
 // takeRefusal follows word that a flight's ticket is of no use. If a mailbox's last dial has just failed, the next still waits its time.
-func (c *Client) takeRefusal(l *line) {
+func (c *Client) takeRefusal(l *line, crowded bool) {
 	if l.flight.answered {
 		return
 	}
 	if l.since == 0 && l.dead && l.Path.Role == wire.Mailbox {
 		l.since = c.now
 	}
-	l.refused = l.refused || l.since != 0
+	if l.refused = l.refused || l.since != 0; crowded && l.conn == none && l.renewAt == 0 && c.ticketCanWait(l) {
+		c.putOff(l)
+	}
 }
 
 // lacksTicket reports whether a mailbox has refused a line's ticket. Further tries with that would only draw further refusals.
@@ -48,10 +50,10 @@ func (l *line) lacksTicket() bool {
 // ticketCanWait reports whether nobody waits for the ticket that a line lacks.
 func (c *Client) ticketCanWait(l *line) bool {
 	needed := l.dependsOnDial() || l.summoned || slices.ContainsFunc(l.queue, l.awaitsConnection)
-	if !l.lacksTicket() || needed || l.bringsEdit() || c.hurries > 0 || l.putOff >= mostPutOff {
+	if !l.lacksTicket() || needed || l.bringsEdit() || c.hurries > 0 || l.sheds >= mostSheds {
 		return false
 	}
-	if _, reads := l.request.(*wire.ReadBox); !reads {
+	if _, reads := l.request.(*wire.ReadBox); !reads && l.up { // A path that is down is read as soon as it opens.
 		return true
 	}
 	served := 0
@@ -80,12 +82,23 @@ func (c *Client) DiallingForTicket(path wire.Path) bool {
 
 // awaitsRenewal reports whether a line whose dial for a ticket was turned away must still hold back the next.
 func (c *Client) awaitsRenewal(l *line) bool {
-	return l.lacksTicket() && !c.due(l.redialAt) || c.ticketCanWait(l) && !c.due(l.renewAt)
+	return l.lacksTicket() && !c.due(l.redialAt) || l.renewAt != 0 && c.ticketCanWait(l)
 }
 
-// notePutOff follows a dial for a ticket that was turned away. The server lives, so the path stays as it is.
-func (c *Client) notePutOff(l *line) {
-	l.putOff, l.renewAt = l.putOff+1, c.now+askEvery-c.upTo(renewalSpread)
+// putOff follows word that a mailbox has no time for a ticket yet. The mailbox lives, so the path stays as it is.
+func (c *Client) putOff(l *line) {
+	l.renewAt = c.now + askEvery - c.upTo(renewalSpread)
+	c.due(l.renewAt)
+}
+
+// resumeRenewal begins with a datagram again, which is the cheaper way to be put off. It also finds out a refusal that was forged.
+func (c *Client) resumeRenewal(l *line) {
+	if l.renewAt == 0 || !c.due(l.renewAt) {
+		return
+	}
+	if l.renewAt = 0; l.lacksTicket() && l.conn == none {
+		l.silence, l.flight = silence{}, nil
+	}
 }
 
 // beginBrief follows a connection's opening. One that was needed again soon after the last is kept, or a server could draw handshakes at will.

@@ -43,9 +43,10 @@ func TestAnIdleDeviceLeavesACrowdedMailboxAloneAndIsBackWithinThePromise(t *test
 		r.start(0)
 		r.pass(2 * time.Second)
 		r.loseKeys(true)
-		r.pass(2 * time.Minute)
-		r.expect(r.refusals() == 1 && r.dials <= 6 && r.handshakes == 0 && s.downs == 0, "%d refusals, %d dials, %d handshakes and %d downs", r.refusals(), r.dials, r.handshakes, s.downs)
-		s.sheds = false
+		s.crowded = seed%2 == 0
+		r.pass(90 * time.Second)
+		r.expect(r.refusals() <= 5 && r.dials <= seed%2*5 && r.handshakes == 0 && s.downs == 0, "%d refusals, %d dials, %d handshakes and %d downs", r.refusals(), r.dials, r.handshakes, s.downs)
+		s.sheds, s.crowded = false, false
 		r.deposit(s)
 		r.current(askEvery + time.Second)
 	}
@@ -92,7 +93,7 @@ func TestAMailboxThatTurnsAwayEveryDialForATicketGetsAnOrdinaryOne(t *testing.T)
 	r, s := awake(t)
 	r.loseKeys(true)
 	r.deposit(s)
-	r.current((mostPutOff + 2) * askEvery)
+	r.current((mostSheds + 2) * askEvery)
 }
 
 func TestAMailboxThatRefusesEveryTicketCannotDrawAHandshakeForEach(t *testing.T) {
@@ -103,4 +104,14 @@ func TestAMailboxThatRefusesEveryTicketCannotDrawAHandshakeForEach(t *testing.T)
 		r.pass(100 * time.Millisecond)
 	}
 	r.expect(r.handshakes <= 4, "%d handshakes in a minute", r.handshakes)
+}
+
+func TestADeviceWhoseFirstDialsFailedStillPressesForItsFirstTicket(t *testing.T) {
+	r := newRig(t, 1, 0)
+	r.loseKeys(true)
+	r.servers[0].crowded, r.noTCP = true, true
+	r.start(0)
+	r.pass(9 * time.Second)
+	r.noTCP = false
+	r.current(redialGap + time.Second)
 }

@@ -60,6 +60,7 @@ type server struct {
 	deaf    bool // to datagrams
 	misses  int  // how many more of those it loses
 	sheds   bool // it turns away dials that can wait
+	crowded bool // its refusals say so
 	canWait bool // the latest dial says so
 	conn    int  // counts dials and hang-ups, so that an old connection's events are dropped
 	joined  bool
@@ -93,7 +94,7 @@ func (r *rig) wall() time.Time { return time.Date(2027, 1, 1, 12, 0, 0, 0, time.
 
 func (r *rig) boot(s *server) {
 	s.Server = udpserver.New(udpserver.Config{
-		Random: r.source, Admits: func(*datagram.Pass) bool { return true }, Quota: s.quota, Leases: 100, AddrDatagramRate: 1 << 20, AddrByteRate: 1 << 30,
+		Random: r.source, Admits: func(*datagram.Pass) bool { return true }, Crowded: func() bool { return s.crowded }, Quota: s.quota, Leases: 100, AddrDatagramRate: 1 << 20, AddrByteRate: 1 << 30,
 		Send: func(to udpserver.Addr, b []byte) {
 			r.carry(false, bytes.Clone(b), func(b []byte) {
 				if to.Remote == r.from {
