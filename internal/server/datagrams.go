@@ -142,6 +142,13 @@ func (c *conn) alone() bool {
 	return alone
 }
 
+// Preview implements udpport.Previewer.
+func (d *datagrams) Preview(round []udpport.Datagram) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.udpServer.Preview(round)
+}
+
 // Take implements udpport.Reader.
 func (d *datagrams) Take(from udpport.Addr, b []byte) {
 	s, r := d.server, &d.turn[len(d.shown)]

@@ -19,16 +19,23 @@ const (
 type backlog struct {
 	size  int
 	taken int // datagrams since the last resize
+	full  int // the reads among those that found as many as they had room for
+}
+
+func (b *backlog) note(taken, room int) {
+	if b.taken += taken; taken == room {
+		b.full++
+	}
 }
 
 // resize is told how often the queue has been looked at, and reports whether its size has changed.
 func (b *backlog) resize(polls int, elapsed time.Duration) bool {
 	old := b.size
-	if neverEmpty := b.taken == polls && polls > 0; neverEmpty {
+	if neverEmpty := b.full == polls && polls > 0; neverEmpty {
 		b.size = max(int(time.Duration(b.taken*perDatagram)*standingWait/elapsed), minQueueSize)
 	} else {
 		b.size <<= min(elapsed/trimEvery, 8)
 	}
-	b.size, b.taken = min(b.size, queueSize), 0
+	b.size, b.taken, b.full = min(b.size, queueSize), 0, 0
 	return b.size != old
 }

@@ -20,7 +20,7 @@ func TestOnlyAQueueThatNeverEmptiesIsCutAndItGrowsBack(t *testing.T) {
 		{1, 1, standingWait, minQueueSize},
 		{0, 0, time.Hour, queueSize},
 	} {
-		b.taken = step.taken
+		b.taken, b.full = step.taken, step.taken
 		if b.resize(step.polls, step.elapsed); b.size != step.want {
 			t.Fatalf("step %d: %d bytes, not %d", i, b.size, step.want)
 		}

@@ -15,6 +15,9 @@ import (
 // perTurn bounds the datagrams that are read before the turn ends and other goroutines run.
 const perTurn = 128
 
+// A round reads each queue that has anything: one datagram, or as many as fit in perRound once the last turn was full. See journal/more-from-each-core.md.
+const perRound, mostFromOne = perTurn, 8
+
 // A reader that has had behindAfter full turns is behind, and then takes turnsInARow. Other goroutines' work only waits, and its own is lost.
 const behindAfter, turnsInARow = 2, 4
 
@@ -168,15 +171,28 @@ func (q *queues) turn(r Reader) (taken int) {
 		if q.polls++; len(ready) == 0 {
 			break
 		}
-		for _, e := range ready {
-			if from, b, ok := q.in.receive(q.sockets[e.Fd]); ok {
-				q.backlogs[e.Fd].taken++
-				r.Take(from, b)
-			}
+		round := q.round(ready)
+		if p, ok := r.(Previewer); ok && len(round) > 1 {
+			p.Preview(round)
 		}
-		taken += len(ready)
+		for _, d := range round {
+			r.Take(d.From, d.Data)
+		}
+		taken += max(len(round), 1)
 	}
 	return taken
+}
+
+func (q *queues) round(ready []unix.EpollEvent) []Datagram {
+	each := 1
+	if q.fullTurns > 0 {
+		each = min(perRound/len(ready), mostFromOne)
+	}
+	q.in.read = q.in.read[:0]
+	for _, e := range ready {
+		q.backlogs[e.Fd].note(q.in.receive(q.sockets[e.Fd], each), each)
+	}
+	return q.in.read
 }
 
 // trim gives each socket the buffer that suits how fast it is being read.

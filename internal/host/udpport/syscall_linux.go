@@ -37,11 +37,18 @@ type message struct {
 	}
 }
 
-// inbox is the arguments of recvmsg.
+// header is struct mmsghdr.
+type header struct {
+	unix.Msghdr
+	size uint32
+}
+
+// inbox is the arguments of recvmmsg, with room for a round of all queues.
 type inbox struct {
-	message
-	header unix.Msghdr
-	data   [readSize]byte
+	messages [perRound]message
+	headers  [perRound]header
+	data     [perRound][readSize]byte
+	read     []Datagram
 }
 
 // perCall bounds the time in which a sender cannot be interrupted.
@@ -51,10 +58,7 @@ const perCall = 64
 type post struct {
 	ipv6     bool
 	messages [perCall]message
-	headers  [perCall]struct {
-		unix.Msghdr
-		_ uint32
-	}
+	headers  [perCall]header
 }
 
 func (m *message) port() []byte { return (*[2]byte)(unsafe.Pointer(&m.remote.Port))[:] }
@@ -78,12 +82,25 @@ func (m *message) describe(b []byte, control *unix.Cmsghdr, controlSize int) uni
 	return header
 }
 
-func (m *inbox) receive(fd int) (from Addr, b []byte, ok bool) {
-	m.header = m.describe(m.data[:], &m.control.Cmsghdr, int(unsafe.Sizeof(m.control)))
-	n, _, errno := unix.RawSyscall(unix.SYS_RECVMSG, uintptr(fd), uintptr(unsafe.Pointer(&m.header)), 0)
-	if errno != 0 {
-		return from, nil, false
+// receive adds up to so many datagrams to read, which must have room, and returns how many that was.
+func (in *inbox) receive(fd, most int) int {
+	first := len(in.read)
+	for i := first; i < first+most; i++ {
+		m := &in.messages[i]
+		in.headers[i].Msghdr = m.describe(in.data[i][:], &m.control.Cmsghdr, int(unsafe.Sizeof(m.control)))
 	}
+	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(fd), uintptr(unsafe.Pointer(&in.headers[first])), uintptr(most), 0, 0, 0)
+	if errno != 0 {
+		return 0
+	}
+	for i := first; i < first+int(n); i++ {
+		h := &in.headers[i]
+		in.read = append(in.read, Datagram{in.messages[i].source(h.Controllen > 0), in.data[i][:h.size]})
+	}
+	return int(n)
+}
+
+func (m *message) source(toldLocal bool) (from Addr) {
 	remote, local := netip.AddrFrom4(m.remote4().Addr), netip.AddrFrom4(m.local4().Addr)
 	if m.remote.Family == unix.AF_INET6 {
 		remote, local = netip.AddrFrom16(m.remote.Addr).Unmap(), netip.AddrFrom16(m.control.local.Addr).Unmap()
@@ -91,10 +108,10 @@ func (m *inbox) receive(fd int) (from Addr, b []byte, ok bool) {
 			local = local.WithZone(strconv.Itoa(int(m.remote.Scope_id)))
 		}
 	}
-	if from.Remote = netip.AddrPortFrom(remote, binary.BigEndian.Uint16(m.port())); m.header.Controllen > 0 {
+	if from.Remote = netip.AddrPortFrom(remote, binary.BigEndian.Uint16(m.port())); toldLocal {
 		from.Local = local
 	}
-	return from, m.data[:n], true
+	return from
 }
 
 // send returns how many of the first parcels have left. It is 0 if the very first has failed.

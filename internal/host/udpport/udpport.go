@@ -36,6 +36,18 @@ type Reader interface {
 	EndTurn()
 }
 
+// Datagram is one that has been read.
+type Datagram struct {
+	From Addr
+	Data []byte
+}
+
+// Previewer is a Reader that gains by seeing several datagrams before it takes each.
+type Previewer interface {
+	// Preview may neither change nor keep them.
+	Preview([]Datagram)
+}
+
 // Port is an open UDP port.
 type Port interface {
 	// Serve reads until the port is closed.

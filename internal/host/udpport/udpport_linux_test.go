@@ -78,7 +78,7 @@ func TestOneAddressFillsOnlyItsOwnQueue(t *testing.T) {
 	q := port.(*queues)
 	filled := func() (n int) {
 		for _, fd := range q.sockets {
-			if _, _, ok := q.in.receive(fd); ok {
+			if q.in.read = nil; q.in.receive(fd, 1) == 1 {
 				n++
 			}
 		}
@@ -113,7 +113,8 @@ func TestEachKindHasQueuesOfItsOwnAlsoFromAGateway(t *testing.T) {
 			t.Fatalf("%d did not come", left)
 		}
 		for i, fd := range q.sockets {
-			if _, b, ok := q.in.receive(fd); ok {
+			if q.in.read = nil; q.in.receive(fd, 1) == 1 {
+				b := q.in.read[0].Data
 				if left--; datagram.Type(b[len(b)-1]) != kinds[i] {
 					t.Fatalf("queue %d has %x", i, b)
 				}

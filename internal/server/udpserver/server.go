@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"io"
 	"net/netip"
+	"slices"
 	"time"
 
 	"keystead.example/keystead/internal/host/udpport"
@@ -17,6 +18,8 @@ const (
 	gain = 3
 	// creditLife keeps a forger from saving up for a burst.
 	creditLife = 2 * time.Second
+	// previewed is more misses of its cache than a processor can have under way.
+	previewed = 64
 )
 
 // Addr is both ends of a datagram.
@@ -74,6 +77,8 @@ type Server struct {
 	rates   rates
 	repeats [len(repeatAfter)][]repeat
 	sweepAt time.Duration
+
+	previewed uint16 // means nothing, but keeps the compiler from leaving out what Preview reads
 
 	pass   datagram.Pass // of the request at hand
 	buf    [datagram.MaxSize]byte
@@ -134,6 +139,30 @@ type Request struct {
 	from   Addr
 	serial uint64
 	reply  datagram.Reply
+}
+
+// Preview brings the leases of some datagrams into the processor's cache, and changes nothing. Finding a lease misses that cache
+// two or three times in a row. Here the misses of many overlap, since no step waits for the one before it.
+func (s *Server) Preview(round []udpport.Datagram) {
+	t := &s.leases
+	for part := range slices.Chunk(round, previewed) {
+		var heads [previewed]*place
+		var places [previewed]place
+		for i := range part {
+			tag, _, _ := datagram.CutTag(datagram.TypeFromGateway, part[i].Data)
+			heads[i] = t.head(byRemote, t.hashRemote(endpointOf(part[i].From.Remote), tag))
+		}
+		for i := range part {
+			places[i] = *heads[i]
+		}
+		for range 2 { // few chains are longer
+			for i := range part {
+				if l := t.get(places[i]); l != nil {
+					places[i], s.previewed = l.next[byRemote], s.previewed+l.challenge
+				}
+			}
+		}
+	}
 }
 
 // Take acts on a datagram, which it does not keep. If that completes a request, it fills in r and returns true.
