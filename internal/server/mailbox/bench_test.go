@@ -73,3 +73,30 @@ func BenchmarkChurn(b *testing.B) {
 		must(b, s.db.Close())
 	}
 }
+
+// BenchmarkReadFromMemory is a return's first read, in no order among 100,000 boxes of five slots with a week of edits. It lacks the last of those.
+func BenchmarkReadFromMemory(b *testing.B) {
+	boxes, names := newTestBoxes(b, new(MemStore), 0), make([]wire.Name, 100_000)
+	boxes.memory.limit = 1 << 30
+	request, x := &wire.ReadBox{Backlog: wire.MaxBacklog}, &index{slots: make([]entry, 5)}
+	for i := range x.slots {
+		e := &x.slots[i]
+		*e = entry{key: wire.Key{byte(i + 1)}, counter: 9, head: item{epoch.Unix(), 300}}
+		for id := range 2 {
+			e.parts = append(e.parts, part{id: wire.PartID{byte(id)}, item: item{epoch.Unix(), 500}, counter: uint64(8 + id)})
+		}
+		request.Have = append(request.Have, wire.Position{Slot: e.id(), Counter: 8 + uint64(min(i, 1))})
+	}
+	for i := range names {
+		names[i] = sha256.Sum256([]byte(strconv.Itoa(i)))
+		boxes.memory.put(indexKey(names[i]), x.encode())
+		boxes.memory.put(slotKey(names[i], x.slots[0].id()), make([]byte, slotHeaderSize+300))
+		boxes.memory.put(partKey(names[i], x.slots[0].id(), wire.PartID{1}), make([]byte, 500))
+	}
+	b.ReportAllocs()
+	for b.Loop() {
+		if shown := boxes.readFromMemory(epoch, names[rand.N(len(names))], request); shown == nil || len(shown.Backlog) != 1 {
+			b.Fatal("the edit was not shown")
+		}
+	}
+}

@@ -92,6 +92,9 @@ func (d *draft) load(box wire.Name) (*index, error) {
 	if err != nil || value == nil {
 		return &index{}, err
 	}
+	if d.from == memoryAlone {
+		return d.memory.decoded.decode(value)
+	}
 	return decodeIndex(value)
 }
 

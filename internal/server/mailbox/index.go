@@ -191,11 +191,14 @@ func (x *index) encode() []byte {
 	return b
 }
 
-func decodeIndex(b []byte) (*index, error) {
+func decodeIndex(b []byte) (*index, error) { return new(index).decode(b) }
+
+// decode replaces all of x, and uses its storage again.
+func (x *index) decode(b []byte) (*index, error) {
 	if len(b) < 16 {
 		return nil, errDamagedBox
 	}
-	x := &index{nonce: [16]byte(b), slots: make([]entry, 0, min(len(b)/entrySize, wire.MaxSlots))}
+	x.nonce, x.slots = [16]byte(b), slices.Grow(x.slots[:0], min(len(b)/entrySize, wire.MaxSlots))
 	for b = b[16:]; len(b) > 0; {
 		if len(b) < entrySize {
 			return nil, errDamagedBox
@@ -204,7 +207,11 @@ func decodeIndex(b []byte) (*index, error) {
 		head[8] &^= guardedBit
 		e := entry{key: wire.Key(b), counter: binary.BigEndian.Uint64(b[32:]), digest: [8]byte(b[40:]), head: decodeItem(head[:]), guarded: b[56]&guardedBit != 0}
 		parts := int(binary.BigEndian.Uint16(b[60:]))
+		if n := len(x.slots); n < cap(x.slots) {
+			e.parts = x.slots[:n+1][n].parts[:0]
+		}
 		b = b[entrySize:]
+		e.parts = slices.Grow(e.parts, min(parts, len(b)/partSize))
 		for range parts {
 			p, rest, err := decodePart(b)
 			if err != nil {

@@ -23,11 +23,24 @@ type memory struct {
 
 	limit             int64
 	indexes, contents shelf
+	decoded           index // of the read that holds the lock, whose answer keeps no part of it
 }
 
 type shelf struct {
-	values map[string][]byte
+	values map[memoryKey][]byte
 	size   int64
+}
+
+// memoryKey is a key of the store, which is at most that of a part's block. It lies in the map itself, where a
+// string would cost each read another miss of the processor's cache, and the collector another object for each value.
+type memoryKey struct {
+	size  uint8
+	bytes [1 + len(wire.Name{}) + len(wire.SlotID{}) + len(wire.PartID{}) + 1]byte
+}
+
+func memoryKeyOf(key []byte) (k memoryKey) {
+	k.size = uint8(copy(k.bytes[:], key))
+	return k
 }
 
 func (m *memory) shelfFor(key []byte) *shelf {
@@ -43,7 +56,7 @@ func (m *memory) size() int64 { return m.indexes.size + m.contents.size }
 
 // get returns what the store has under key, which may be nothing, if that is known.
 func (m *memory) get(key []byte) (value []byte, known bool) {
-	value, known = m.shelfFor(key).values[string(key)]
+	value, known = m.shelfFor(key).values[memoryKeyOf(key)]
 	return value, known
 }
 
@@ -56,9 +69,9 @@ func (m *memory) put(key, value []byte) {
 	}
 	s := m.shelfFor(key)
 	if s.values == nil {
-		s.values = map[string][]byte{}
+		s.values = map[memoryKey][]byte{}
 	}
-	s.values[string(key)] = value
+	s.values[memoryKeyOf(key)] = value
 	s.size += weight(value)
 	for m.size() > m.limit {
 		// Every wake needs an index, so those give way only once they have half of the room.
@@ -70,9 +83,9 @@ func (m *memory) put(key, value []byte) {
 	}
 }
 
-func (m *memory) forget(key []byte) { m.shelfFor(key).drop(string(key)) }
+func (m *memory) forget(key []byte) { m.shelfFor(key).drop(memoryKeyOf(key)) }
 
-func (s *shelf) drop(key string) {
+func (s *shelf) drop(key memoryKey) {
 	if value, ok := s.values[key]; ok {
 		s.size -= weight(value)
 		delete(s.values, key)

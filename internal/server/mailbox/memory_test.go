@@ -113,8 +113,8 @@ func TestAMemoryOfAnySizeChangesNoAnswer(t *testing.T) {
 			}
 			for _, shelf := range []shelf{cached.memory.indexes, cached.memory.contents} {
 				for key, value := range shelf.values {
-					if stored, _ := cached.store.Get([]byte(key)); !slices.Equal(value, stored) {
-						t.Fatalf("step %d: the copy of %q is not what is stored", step, key)
+					if stored, _ := cached.store.Get(key.bytes[:key.size]); !slices.Equal(value, stored) {
+						t.Fatalf("step %d: the copy of %q is not what is stored", step, key.bytes)
 					}
 				}
 			}
