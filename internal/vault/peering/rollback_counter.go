@@ -36,6 +36,14 @@ func (rb *Rollback) NextCounter() {
 	}
 }
 
+// LeaseAhead takes a new lease if the last has ended, so that the next statement needs no write of its own. It is for a
+// commit that is made anyway, and leaves on the disk the lease that a statement signed at that moment would have left.
+func (rb *Rollback) LeaseAhead() {
+	if rb.counter >= rb.state.Lease {
+		rb.state.Lease = rb.counter + counterLease
+	}
+}
+
 // NoteIssued remembers a new statement, so that the device knows its echo.
 func (rb *Rollback) NoteIssued(s *format.Statement) {
 	rb.state.Issued = append(rb.state.Issued[max(len(rb.state.Issued)-issuedKept+1, 0):], Issued{Counter: s.Counter, Time: s.Time})

@@ -224,6 +224,9 @@ func (r *Replica) Commit(all bool) (Transaction, error) {
 		r.chunks.SaveSpares()
 	}
 	if all || r.MustWrite() {
+		if r.statements.Last() != nil { // A device that has not spoken in this run may never do so.
+			r.rollback.LeaseAhead()
+		}
 		r.findings.SaveResolved()
 		r.saveState()
 	}
