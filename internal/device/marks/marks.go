@@ -82,18 +82,24 @@ func (k *Keeper) Check(c *core.Core, driver core.Driver) {
 // Read returns this folder's own mark for a device.
 func (k *Keeper) Read(id format.DeviceID) kv.Mark { return k.files.Read(k.ownMarkName(id)) }
 
-// goesOn reports whether this folder has stored history since its last mark, which a copy that is only read does not.
-func (k *Keeper) goesOn(id format.DeviceID, mark kv.Mark) bool {
-	own := k.files.Read(k.ownMarkName(id))
-	return own != (kv.Mark{}) && further(id, mark, own)
+// leads reports whether this folder's new mark is to be the device's too. Most commits store history, and so need no look at the folder's last mark.
+func (k *Keeper) leads(id format.DeviceID, mark, shared kv.Mark) bool {
+	if further(id, mark, shared) {
+		return true
+	}
+	if mark.Counter <= shared.Counter || mark.Device != shared.Device {
+		return false
+	}
+	// A copy that is only read raises its counter too, which must not make the live folder look old once that is moved.
+	own := k.Read(id)
+	level := own == shared && mark.Pos == shared.Pos && mark.Head == shared.Head
+	goesOn := own != (kv.Mark{}) && further(id, mark, own) // This folder has stored history since its last mark.
+	return level || goesOn
 }
 
 // writeMark follows a commit, so any alarm that Check raised is on disk.
 func (k *Keeper) writeMark(id format.DeviceID, mark kv.Mark) error {
-	shared := k.files.Read(id)
-	// A copy that is only read raises its counter too, which must not make the live folder look old once that is moved.
-	level := k.Read(id) == shared && mark.Device == shared.Device && mark.Pos == shared.Pos && mark.Head == shared.Head
-	latest := further(id, mark, shared) || mark.Counter > shared.Counter && (level || mark.Device == shared.Device && k.goesOn(id, mark))
+	latest := k.leads(id, mark, k.files.Read(id))
 	err := k.files.Write(k.ownMarkName(id), mark)
 	if latest {
 		err = errors.Join(err, k.files.Write(id, mark))
