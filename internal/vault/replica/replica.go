@@ -12,6 +12,7 @@
 package replica
 
 import (
+	"crypto/ed25519"
 	"io"
 	"time"
 
@@ -100,6 +101,8 @@ type Replica struct {
 	self  *keys.Own
 	link  *crypt.Link
 	state state
+
+	slotKeys map[slotName]ed25519.PrivateKey
 
 	unenacted   []*format.Revision
 	wasInformed bool            // at the last Upkeep
