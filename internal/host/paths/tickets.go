@@ -43,6 +43,9 @@ func (m *Manager) saveTicketsSoon() {
 	}
 	m.saving = true
 	wait := max(saveAfter, saveEvery-time.Since(m.savedAt))
+	if m.config.Stalls != nil && m.config.Stalls.Since(time.Time{}).Behind {
+		wait = saveEvery // Edits wait for the same processor, and more tickets are on their way.
+	}
 	m.wg.Go(func() {
 		select {
 		case <-m.ctx.Done():

@@ -81,11 +81,13 @@ func (m *Manager) noteSend() {
 // watch runs until the Manager stops.
 func (m *Manager) watch() {
 	looks := rate.NewLimiter(rate.Every(lookEvery), quickLooks)
-	for {
+	next := time.NewTimer(watchEvery)
+	defer next.Stop()
+	for ; ; next.Reset(watchEvery) {
 		select {
 		case <-m.ctx.Done():
 			return
-		case <-time.After(watchEvery):
+		case <-next.C:
 		case <-m.prompt:
 			if sleep.For(m.ctx, max(settleFor, looks.Reserve().Delay())) != nil {
 				return

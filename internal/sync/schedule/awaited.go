@@ -21,6 +21,10 @@ func (rd *round) reviewAnswers() {
 	if s.atlas == nil {
 		return
 	}
+	if s.allAnswered() { // Every step asks, and no mailbox is then awaited.
+		rd.awaited = nil
+		return
+	}
 	unread := slices.DeleteFunc(s.atlas.Depots(), func(depot []int) bool { return slices.ContainsFunc(depot, rd.wasRead) })
 	rd.awaited = lists.Map(slices.Concat(unread...), func(route int) *link.Link { return s.dials.routed[route] })
 }

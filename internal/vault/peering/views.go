@@ -11,6 +11,7 @@ import (
 // ContactView is all that the layers above the replica may call of the Contact.
 type ContactView interface {
 	InTouch() bool
+	Compare(p *peers.Peer) *peers.Compared
 	MustFetchFrom(p *peers.Peer) bool
 	Awaits(id format.DeviceID) bool
 	MayLackActsOf(s *format.SignedStatement) bool
