@@ -103,6 +103,9 @@ func newReplying(t *testing.T) *replying {
 	n := &replying{rig: r, a: d[0], b: d[1], third: d[2]}
 	n.b.wake()
 	meet(d...)
+	for n.a.Replica.Rollback.Counter() <= n.b.Replica.Rollback.Counter() { // One test has b count up to the greeting's counter.
+		n.a.Replica.Restate()
+	}
 	r.elapsed += 10 * time.Minute
 	n.b.flush()
 	n.relay, n.greeting = n.a.wake()
