@@ -43,10 +43,10 @@ func (c buildCache) linkedCopy(t *testing.T) buildCache {
 	return buildCache(dir)
 }
 
-// goCommand builds without debugging information, since compiling is most of a run.
+// goCommand builds without debugging information, and collects garbage less often, since compiling is most of a run.
 func (c buildCache) goCommand(args ...string) *exec.Cmd {
 	cmd := exec.Command("go", append([]string{args[0], "-gcflags=all=-dwarf=false"}, args[1:]...)...)
-	cmd.Env = append(os.Environ(), "GOCACHE="+string(c))
+	cmd.Env = append(os.Environ(), "GOCACHE="+string(c), "GOGC=400")
 	return cmd
 }
 

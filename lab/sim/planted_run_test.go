@@ -51,6 +51,17 @@ func isRace(scenario string) bool {
 	return strings.Contains(string(env.Must(os.ReadFile(scenario))), "\n# a race\n")
 }
 
+// isInSuite reports whether package suite makes all of an attempt's runs. A run depends only on its script and seed, so a
+// control would just repeat them, which takes over twenty minutes of processor time.
+func (a attempt) isInSuite() bool {
+	if a[0] != "sim" || len(a) < 4 || a[1] != "--seeds" {
+		return false
+	}
+	return !slices.ContainsFunc(a[3:], func(file string) bool {
+		return !strings.HasPrefix(file, "scenarios/") || a[2] != "1" && (a[2] != fmt.Sprint(raceSeeds) || !isRace(file))
+	})
+}
+
 func tables() []table {
 	scenarios := env.Must(filepath.Glob("scenarios/*.txt"))
 	only := func(pass func(file string) bool) []string {
@@ -136,7 +147,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			t.Run(b.name, func(t *testing.T) {
 				t.Parallel()
 				m := mutant{t: t, cache: cache.linkedCopy(t), overlay: b.overlay(t), control: b.old == b.new, file: b.file, unchanged: unchanged}
-				attempts := table.usual
+				attempts := slices.DeleteFunc(slices.Clone(table.usual), attempt.isInSuite)
 				if !m.control {
 					attempts = slices.Concat(retries(before[b.name]), table.usual, table.further)
 				}
