@@ -75,14 +75,17 @@ func (q *runQueue) Yield(do func()) {
 	}}, nil)
 }
 
-// stalled returns how long the device's timeouts have stood still in all, and whether its processor is behind.
-func (d *device) stalled() (total time.Duration, behind bool) {
-	meter := d.hardware().meter
-	if meter == nil {
-		return 0, false
+func (d *device) readMeter() stall.Reading {
+	if meter := d.hardware().meter; meter != nil {
+		return meter.Since(env.Epoch)
 	}
-	r := meter.Since(env.Epoch)
-	return r.Stalled, r.Behind
+	return stall.Reading{}
+}
+
+// stalled is what the library's driver tells the core.
+func (d *device) stalled() (total time.Duration, behind bool) {
+	r := d.readMeter()
+	return r.Queued, r.Behind
 }
 
 // counted turns the time for which the device has been awake into the clock of its timeouts.
@@ -91,8 +94,7 @@ func (d *device) counted(awake time.Duration) time.Duration {
 	if h.meter == nil {
 		return awake
 	}
-	stalled, _ := d.stalled()
-	h.counted = max(h.counted, awake-stalled) // A pass may go on while the device sleeps.
+	h.counted = max(h.counted, awake-d.readMeter().Stalled) // A pass may go on while the device sleeps.
 	return h.counted
 }
 
@@ -100,12 +102,12 @@ func (d *device) mono() time.Duration { return d.counted(d.w.env.Now - d.slept) 
 
 // afterCounted runs do once the timeouts' clock has gone on by delay, unless it is no longer wanted.
 func (d *device) afterCounted(delay time.Duration, wanted func() bool, do func()) {
-	before, _ := d.stalled()
+	before := d.readMeter().Stalled
 	d.w.env.After(delay, func() {
 		if !wanted() {
 			return
 		}
-		if now, _ := d.stalled(); now > before {
+		if now := d.readMeter().Stalled; now > before {
 			d.afterCounted(max(now-before, leastRest), wanted, do)
 		} else {
 			do()
