@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/testrun"
 )
@@ -29,12 +28,13 @@ func (b *badDay) cutOffFrom(d *device, servers ...wire.Server) {
 	b.reopen(d)
 }
 
-// slowestImport returns how long an import takes to arrive once the relays are gone, if its author can dial only the
-// mailboxes from some rank on. One vault in four is in time by luck, so it is the worst of many.
-func slowestImport(t *testing.T, firstDialled int) time.Duration {
+// slowestImport returns how long an import takes to arrive once the relays are gone, if each device can dial only the
+// mailboxes from its rank on. One vault in four is in time by luck, so it is the worst of many.
+func slowestImport(t *testing.T, author, reader int) time.Duration {
 	b := newBadDay(t, byDatagram, 2, 6, 12, func(int) time.Duration { return 40 * time.Millisecond })
 	for _, p := range b.pairs {
-		b.cutOffFrom(p.author, p.mailboxes[:firstDialled]...)
+		b.cutOffFrom(p.author, p.mailboxes[:author]...)
+		b.cutOffFrom(p.reader, p.mailboxes[:reader]...)
 	}
 	b.connectAll()
 	b.unplug(true, b.edition.Relays...)
@@ -57,18 +57,13 @@ func slowestImport(t *testing.T, firstDialled int) time.Duration {
 func TestALargeEditPassesMailboxesThatAnswerOnlyDatagrams(t *testing.T) {
 	testrun.Long(t)
 	t.Parallel()
-	inTime := func(took time.Duration) error {
-		if took > 30*time.Second {
-			return fmt.Errorf("it took %v", took)
-		}
-		return nil
+	for name, c := range map[string]struct{ author, reader int }{
+		"all take connections": {0, 0}, "the author can dial only the last": {5, 0}, "the reader can dial only the last": {0, 5},
+	} {
+		subtest(t, name, func(t *testing.T) {
+			if took := slowestImport(t, c.author, c.reader); took > 30*time.Second {
+				t.Errorf("it took %v", took)
+			}
+		})
 	}
-	subtest(t, "all take connections", func(t *testing.T) {
-		if err := inTime(slowestImport(t, 0)); err != nil {
-			t.Error(err)
-		}
-	})
-	subtest(t, "only the last does", func(t *testing.T) {
-		knownbug.Shows(t, "a-large-edit-is-late-beside-undialled-mailboxes", inTime(slowestImport(t, 5)))
-	})
 }
