@@ -15,7 +15,7 @@ import (
 // perTurn bounds the datagrams that are read before the turn ends and other goroutines run.
 const perTurn = 128
 
-// A round reads each queue that has anything: one datagram, or as many as fit in perRound once the last turn was full. See journal/more-from-each-core.md.
+// A round reads each queue that has anything: one datagram, or as many as fit in the turn if the last turn was full. See journal/more-from-each-core.md.
 const perRound, mostFromOne = perTurn, 8
 
 // A reader that has had behindAfter full turns is behind, and then takes turnsInARow. Other goroutines' work only waits, and its own is lost.
@@ -171,7 +171,7 @@ func (q *queues) turn(r Reader) (taken int) {
 		if q.polls++; len(ready) == 0 {
 			break
 		}
-		round := q.round(ready)
+		round := q.round(ready, perTurn-taken)
 		if p, ok := r.(Previewer); ok && len(round) > 1 {
 			p.Preview(round)
 		}
@@ -183,10 +183,10 @@ func (q *queues) turn(r Reader) (taken int) {
 	return taken
 }
 
-func (q *queues) round(ready []unix.EpollEvent) []Datagram {
+func (q *queues) round(ready []unix.EpollEvent, left int) []Datagram {
 	each := 1
 	if q.fullTurns > 0 {
-		each = min(perRound/len(ready), mostFromOne)
+		each = min(max(left/len(ready), 1), mostFromOne)
 	}
 	q.in.read = q.in.read[:0]
 	for _, e := range ready {
