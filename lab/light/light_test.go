@@ -53,6 +53,10 @@ func (a alter) Serve(c server.Client, request wire.Message) wire.Message {
 // play runs a fleet's light devices against a pool, from a time before the start until one after it.
 func play(t *testing.T, f *Fleet, p *pool, start time.Time, length time.Duration) *Tally {
 	t.Helper()
+	return playOn(t, f, p.network(f), start, time.Until(start), length)
+}
+
+func (p *pool) network(f *Fleet) Network {
 	network := Network{
 		Source: netip.MustParseAddr("127.0.0.1"),
 		Listen: func() (udpport.Port, error) {
@@ -66,13 +70,18 @@ func play(t *testing.T, f *Fleet, p *pool, start time.Time, length time.Duration
 	for _, s := range f.List {
 		network.Servers = append(network.Servers, netip.MustParseAddrPort(s.Addr))
 	}
+	return network
+}
+
+func playOn(t *testing.T, f *Fleet, network Network, start time.Time, warmUp, length time.Duration) *Tally {
+	t.Helper()
 	crowd, err := NewCrowd(f, network, 0, 1)
 	if err != nil {
 		t.Fatal(err)
 	}
 	ctx, stop := context.WithDeadline(t.Context(), start.Add(length))
 	defer stop()
-	crowd.Run(ctx, start, time.Until(start))
+	crowd.Run(ctx, start, warmUp)
 	if err := crowd.Close(); err != nil {
 		t.Fatal(err)
 	}

@@ -45,6 +45,12 @@ func (p *pool) take() map[string]int {
 // servePool fills in the fleet's list. The servers run until the test ends.
 func servePool(t *testing.T, f *Fleet, wrap func(server.Handler, ed25519.PrivateKey) server.Handler) *pool {
 	t.Helper()
+	return serveAltered(t, f, wrap, func(*servercmd.Options) {})
+}
+
+// serveAltered is servePool with a last say in each server's options.
+func serveAltered(t *testing.T, f *Fleet, wrap func(server.Handler, ed25519.PrivateKey) server.Handler, alter func(*servercmd.Options)) *pool {
+	t.Helper()
 	p := &pool{counts: map[string]int{}}
 	ctx, stop := context.WithCancel(context.Background())
 	var running sync.WaitGroup
@@ -79,6 +85,7 @@ func servePool(t *testing.T, f *Fleet, wrap func(server.Handler, ed25519.Private
 		if err := errors.Join(f.Seed(ctx, i, o.Dir, o.Key), f.Edition(netip.MustParsePrefix("127.0.0.1/32")).Follow(&o)); err != nil {
 			t.Fatal(err)
 		}
+		alter(&o)
 		running.Go(func() {
 			defer close(ready)
 			if err := servercmd.Run(ctx, o); ctx.Err() == nil {

@@ -95,7 +95,9 @@ func (d *device) roundTrip(s *server) time.Duration {
 // dial takes a round trip for TCP, and goes on to the handshake.
 func (d *device) dial(r *route) {
 	w, budget := d.w, &d.hardware().budget
-	r.due, r.dialled = 0, w.env.Now
+	if r.due, r.dialled = 0, w.env.Now; d.carrier != nil {
+		d.carrier.Dialling(r.path)
+	}
 	trip, limit := d.roundTrip(r.server), budget.ConnectWithin(env.Epoch.Add(w.env.Now), &r.backoff)
 	w.env.After(min(trip, limit), func() {
 		if trip >= limit {

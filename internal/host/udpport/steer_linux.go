@@ -12,8 +12,8 @@ import (
 )
 
 // Of every eight queues, so many are for asks and for urgent requests, and the rest for all else. When more come than can be read, the kinds are read
-// in that proportion. An ask is the cheapest to answer, and the dearest to lose: its sender dials. See journal/what-a-mailbox-sheds.md.
-const askEighths, urgentEighths = 5, 2
+// in that proportion. An owner waits for an urgent request, and a lease outlasts two lost asks. See journal/idle-devices-in-a-crowd.md.
+const askEighths, urgentEighths = 3, 4
 
 // steer has the kernel pick one of n sockets: by a datagram's kind, and then by a keyed hash of the source's IPv4 address or IPv6 /64.
 func steer(fd, n int) error {

@@ -118,6 +118,7 @@ type Client struct {
 	lag, laggedAt time.Duration
 	rhythm
 	window
+	inquiry
 }
 
 // New returns a Client that uses and updates passes. With nil it sends no datagram.
@@ -204,10 +205,10 @@ func (c *Client) want(w Want) *line {
 // NetworkChanged follows a change of address, or a sleep. No answer to an earlier try counts after it.
 func (c *Client) NetworkChanged(network Network) {
 	c.tick()
-	c.network, c.quickest, c.fullAt, c.window = network, 0, 0, window{size: firstWindow}
+	c.network, c.quickest, c.fullAt, c.window, c.inquiry = network, 0, 0, window{size: firstWindow}, inquiry{}
 	for _, l := range c.lines {
 		l.flight, l.lease, l.silence, l.resets, l.failures, l.lingers = nil, nil, silence{}, 0, 0, 0
-		l.shunned, l.probedAt, l.gate = 0, 0, gate{}
+		l.shunned, l.probedAt, l.gate, l.lateAt = 0, 0, gate{}, 0
 		if l.conn >= opening {
 			l.usedAt = c.now
 		} else if l.tryAt = c.now + gather; !l.open {

@@ -405,15 +405,15 @@ func TestClosingWaitsForADeposit(t *testing.T) {
 // Whatever has happened, a device is current within the promise once the network works, by either transport.
 func TestRandomFaults(t *testing.T) {
 	for seed := range 3000 {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { randomFaults(t, seed) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { randomFaults(t, 3, seed) })
 	}
 }
 
-func randomFaults(t *testing.T, seed int) {
-	r := newRig(t, 3, seed)
+func randomFaults(t *testing.T, servers, seed int) {
+	r := newRig(t, servers, seed)
 	r.start(0)
 	for range 30 {
-		s, loss := r.servers[r.random.IntN(3)], r.random.Float64()
+		s, loss := r.servers[r.random.IntN(servers)], r.random.Float64()
 		switch r.random.IntN(12) {
 		case 0:
 			r.lose = func(bool, []byte) bool { return r.random.Float64() < loss*1.3 }

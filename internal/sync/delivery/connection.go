@@ -153,7 +153,7 @@ func (c *Client) Opened(path wire.Path, trip time.Duration) {
 	if l == nil || l.conn == none {
 		return
 	}
-	if l.hungUpAt != 0 && c.now-l.hungUpAt < regretFor {
+	if c.refuteCrowd(l); l.hungUpAt != 0 && c.now-l.hungUpAt < regretFor {
 		increment(&l.lingers)
 	} else if l.hungUpAt != 0 {
 		l.lingers = 0
@@ -273,7 +273,7 @@ func (c *Client) noteCarried(l *line, message wire.Message) {
 
 // Late says that a dial is taking so long that another server should stand in. It may yet succeed.
 func (c *Client) Late(path wire.Path) {
-	if l := c.line(path); l != nil && (!l.open || l.dependsOnDial() || c.givenUp(l)) {
+	if l := c.line(path); l != nil && !c.outlasts(l) && (!l.open || l.dependsOnDial() || c.givenUp(l)) {
 		l.byConn = l.dependsOnDial()
 		c.restGateway(l)
 		c.down(l)
@@ -307,7 +307,7 @@ func (c *Client) Closed(path wire.Path) {
 	case l.forTicket && l.reached:
 		increment(&l.sheds)
 		c.putOff(l)
-	case l.canWait && l.reached:
+	case l.canWait && l.reached, c.outlasts(l):
 		c.noteShed(l)
 	case c.givenUp(l):
 		// Neither way works, so the server or the whole network is down. Datagrams are the cheaper way to wait for it.

@@ -16,8 +16,9 @@ type record struct {
 	answers bool // they have been answered, and not doubted since
 	// fullAt is when a full one last came, or else when the line began. What has kept them from passing since then has had no longer to hide news.
 	fullAt time.Duration
-	// The server last turned a dial away at shedAt, and gets no other that could wait before shedUntil.
+	// The server last turned a dial away, or put a request off, at shedAt. It gets no other dial that could wait before shedUntil.
 	shedAt, shedUntil time.Duration
+	beganAt, lateAt   time.Duration // of the line; of the last try or ask that went unanswered while other datagrams passed
 }
 
 // answeredLast reports whether the server answered the last request that went with a pass. One that did not is spared
@@ -53,7 +54,7 @@ func (c *Client) Dialling(path wire.Path) (canWait bool) {
 // onlyHedges reports whether a dial would only stand in for datagrams that pass on this network, and that the owner does not wait for.
 func (c *Client) onlyHedges(l *line) bool {
 	needed := l.dependsOnDial() || l.refused || l.summoned || slices.ContainsFunc(l.queue, l.awaitsConnection)
-	return !needed && !l.bringsEdit() && c.hurries == 0 && l.answers && c.atHome(l)
+	return !needed && !l.bringsEdit() && c.hurries == 0 && l.answers && (l.indirect || c.atHome(l))
 }
 
 func (l *line) bringsEdit() bool {
@@ -66,7 +67,7 @@ func (c *Client) noteShed(l *line) {
 	l.shedAt, l.shedUntil, l.overdue = c.now, c.now+shedFor+c.upTo(shedFor), false
 }
 
-// overloaded reports whether a server has lately turned a dial away.
+// overloaded reports whether a server has lately turned a dial away, or put a request off.
 func (c *Client) overloaded(l *line) bool { return l.shedAt != 0 && c.now-l.shedAt < overloadFor }
 
 // keepsAsking reports whether a lease whose asks go unanswered is kept. A new one costs a server as much as
@@ -95,6 +96,9 @@ func (c *Client) spared(l *line) (wait time.Duration) {
 	if l.bringsEdit() { // The owner waits for that.
 		return 0
 	}
+	if c.thrifty(l) {
+		return min(c.passesUntil(l), l.thriftEnds()) - l.since
+	}
 	if c.now < l.shedUntil && c.onlyHedges(l) {
 		if l.up && !c.othersAnswer(l) { // The network may have begun to drop datagrams, and hidden news since the last answer.
 			return min(l.shedUntil, l.heardAt+askEvery) - l.since
@@ -103,6 +107,9 @@ func (c *Client) spared(l *line) (wait time.Duration) {
 	}
 	if small := l.request == nil || isCheckIn(l.request) && l.flight != nil && l.flight.size < datagram.MaxSize; l.up && small {
 		wait = min(dialCrowdedAfter, l.heardAt+askEvery-l.since)
+	}
+	if c.crowded(l) && (c.now-c.fullAt < askEvery || c.overloaded(l)) {
+		wait = max(wait, min(dialCrowdedAfter, l.knownAt()+askEvery-l.since))
 	}
 	switch {
 	case c.hurries > 0 || l.Path.Role != wire.Mailbox || !l.answers || !c.atHome(l):

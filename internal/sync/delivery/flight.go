@@ -68,7 +68,7 @@ func (c *Client) tendFlight(l *line) {
 	switch tries := len(f.sentAt); {
 	case f.test && tries >= testTries:
 		c.failTest(l)
-	case tries >= maxTries && l.request != nil:
+	case tries >= maxTries && l.request != nil && !c.crowded(l):
 		l.flight, l.byConn = nil, true
 	case tries >= maxTries:
 		l.flight, l.tryAt = nil, c.now+firstBackoff
@@ -79,7 +79,8 @@ func (c *Client) tendFlight(l *line) {
 }
 
 func (c *Client) timedOut(l *line) {
-	if increment(&l.timeouts); l.indirect {
+	c.noteLate(l)
+	if increment(&l.timeouts); l.indirect && (c.blamesCarrier(l) || !c.crowded(l)) {
 		l.shunned |= c.bitOf(l.via)
 	}
 	// A server that has never answered says nothing of the link, and one spell of loss counts once.
@@ -122,9 +123,9 @@ func (c *Client) try(l *line) {
 	}
 }
 
-// isUrgent reports whether the owner may be waiting for a line's request: an edit, the first read of a path, or any during a Sync.
+// isUrgent reports whether the owner may be waiting for a line's request: an edit, the first read of a path, one for news, or any during a Sync.
 func (c *Client) isUrgent(l *line) bool {
-	return l.bringsEdit() || l.request != nil && (!l.up || c.hurries > 0)
+	return l.bringsEdit() || l.request != nil && (!l.up || c.hurries > 0 || l.news && !isCheckIn(l.request))
 }
 
 // awaitsBacklog reports whether a line's request leaves room for more than one full datagram can pay for.
@@ -186,7 +187,7 @@ func (c *Client) takeProgress(l *line, p datagram.Progress) {
 		f.stale, f.wait, f.lost = p.Stale, 0, false
 	case p.Busy > 0 && latest:
 		c.heard(l)
-		f.from, f.wait, f.lost = c.now, min(max(p.Busy, l.patience()), longestBusy), false
+		f.from, f.wait, f.lost, l.shedAt = c.now, min(max(p.Busy, l.patience()), longestBusy), false, c.now
 	default: // A piece has come, so the next may be just behind it.
 		if f.from, c.movedAt = c.now, c.now; p.Lease != nil && latest && l.timeouts == 0 {
 			f.wait = 0 // The round trip now includes a piece's time on the link.
@@ -210,7 +211,7 @@ func (c *Client) takeAnswer(l *line, p datagram.Progress) {
 		c.failTest(l)
 	case l.request == nil && isPong:
 	case l.request != nil && reply != nil && reply.Limit == 0:
-		l.request, l.seen.Box = nil, p.Version.Box
+		l.request, l.seen.Box, l.news = nil, p.Version.Box, false
 		c.do(l, Action{Verb: Receive, Message: reply})
 	default:
 		// Nothing signs a refusal or a limit, and a thief with the ticket could have sealed it. The server is asked again under its key.

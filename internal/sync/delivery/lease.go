@@ -14,6 +14,7 @@ type watch struct {
 	// The scheduler has been told of all up to seen, and the server has got as far as known.
 	seen, known datagram.Version
 	versioned   bool  // there has been a lease since the line opened
+	news        bool  // the server has told of something that no answer has shown yet
 	resets      uint8 // how many leases in a row were gone at their first regular ask
 
 	heardAt        time.Duration
@@ -34,6 +35,9 @@ func (c *Client) tendLease(l *line) {
 		return
 	}
 	if l.askedAt != 0 && c.due(c.afterQueue(l.askedAt)+l.askIn) {
+		if c.letsAskGo(l) {
+			return
+		}
 		if c.timedOut(l); l.timeouts > 1 && !c.keepsAsking(l) {
 			c.loseLease(l)
 			return
@@ -134,6 +138,7 @@ func (c *Client) takeDown(l *line, d datagram.Down) {
 		}
 		l.askedAt, l.token = 0, nil
 	case datagram.Notice:
+		l.news = true
 		l.askBy(c.now + confirmAfter)
 		if d.Version.Box == l.seen.Box+1 && d.Position != (wire.Position{}) {
 			l.seen.Box++
@@ -163,6 +168,7 @@ func (c *Client) takeReset(l *line) {
 func (c *Client) reportGap(l *line) {
 	if l.up && l.lease != nil && l.request == nil && l.seen != l.known {
 		if l.known.Box != l.seen.Box {
+			l.news = true
 			c.do(l, Action{Verb: Missed})
 		}
 		if l.known.Packets != l.seen.Packets {

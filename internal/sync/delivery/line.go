@@ -63,7 +63,7 @@ func (c *Client) begin(l *line) {
 		c.useDatagrams(l)
 		// If no server has answered as fast as this one used to, the device's own link has changed.
 		l.tryAt, l.pass.Trip = c.now+gather, max(l.pass.Trip, min(c.quickest, longestTrip/3))
-		l.record = record{answers: l.answers || l.pass.answeredLast(), fullAt: c.now}
+		l.record = record{answers: l.answers || l.pass.answeredLast(), fullAt: c.now, beganAt: c.now}
 		if l.early = l.indirect && len(c.carriers(0)) == 0; !l.early {
 			c.open(l, l.pass.Trip)
 		}
@@ -140,8 +140,12 @@ func (c *Client) Drop(path wire.Path) {
 		l.open, l.up = false, false
 		c.do(l, Action{Verb: Break})
 		c.loseCarrier(l)
-	} else {
-		c.down(l)
+		return
+	}
+	// A Ping would wait in the queue that has just lost the request. The scheduler's first read brings a lease too.
+	reopens := !l.byConn && (c.livesOverloaded(l) || c.crowded(l))
+	if c.down(l); reopens {
+		c.open(l, l.pass.Trip)
 	}
 }
 
@@ -232,6 +236,10 @@ func (c *Client) timeout(l *line) time.Duration {
 	if c.isBlind(l) || c.overloaded(l) && c.onlyHedges(l) {
 		wait = max(wait, blindWait)
 	}
+	if l.flight != nil && c.thrifty(l) {
+		wait = doubled(longestBusy, l.timeouts, longestBackoff)
+		return wait - c.upTo(wait/4)
+	}
 	if l.timeouts == 0 {
 		return wait
 	}
@@ -253,6 +261,9 @@ func (c *Client) slowestPace(l *line) (pace time.Duration) {
 		return shedFor / 3
 	}
 	if l.overdue && l.lease != nil && l.request == nil && l.Path.Role == wire.Mailbox { // The dial is asking too.
+		return shedFor / 3
+	}
+	if c.overloaded(l) && c.countLines(func(o *line) bool { return o != l && o.up }) == 0 { // It is the only one that is known to live.
 		return shedFor / 3
 	}
 	for _, other := range c.lines {

@@ -57,12 +57,15 @@ type server struct {
 	size    int    // of its head
 	limit   wire.Limit
 	busy    time.Duration
-	deaf    bool // to datagrams
-	misses  int  // how many more of those it loses
-	sheds   bool // it turns away dials that can wait
-	crowded bool // its refusals say so
-	canWait bool // the latest dial says so
-	conn    int  // counts dials and hang-ups, so that an old connection's events are dropped
+	deaf    bool    // to datagrams
+	misses  int     // how many more of those it loses
+	drops   float64 // which part of them it loses by chance
+	offered int     // how many it has been sent
+	full    bool    // it turns away every dial
+	sheds   bool    // it turns away dials that can wait
+	crowded bool    // its refusals say so
+	canWait bool    // the latest dial says so
+	conn    int     // counts dials and hang-ups, so that an old connection's events are dropped
 	joined  bool
 	writes  []wire.Message
 
@@ -239,7 +242,7 @@ func (r *rig) knock(s *server, waited time.Duration, wantsTicket bool) {
 }
 
 func (r *rig) shakeHands(s *server, wantsTicket bool) {
-	if s.sheds && s.canWait {
+	if s.full || s.sheds && s.canWait {
 		r.onConn(s, trip, func() { r.closeConn(s) })
 		return
 	}
@@ -298,6 +301,9 @@ func (r *rig) drive(s *server, a Action) {
 	switch from := r.from; a.Verb {
 	case Transmit:
 		r.carry(true, a.Datagram, func(b []byte) {
+			if s.offered++; s.drops > 0 && r.random.Float64() < s.drops {
+				return
+			}
 			if s.misses > 0 {
 				s.misses--
 				return

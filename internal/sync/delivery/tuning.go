@@ -54,6 +54,10 @@ const (
 	shedFor = 11 * time.Second
 	// For overloadFor, which covers two beats, its silence is put down to that.
 	overloadFor = time.Minute
+	// A mailbox that was late counts as that for lateFor, which covers the next beat.
+	lateFor = 30 * time.Second
+	// However crowded it seems, one that has stayed silent for longestThrift is dialled.
+	longestThrift = 3 * time.Minute
 	// An ask may come askEvery after the news, which leaves little of the 30 seconds, however slow the last answer was.
 	dialIdleBy = 1800 * time.Millisecond
 	// If that dial fails too, the next follows the first unanswered try after redialGap.
