@@ -65,6 +65,9 @@ type Deposit struct {
 	// Stranded names the devices that last knew of no mailbox, or only of earlier ones of which too few have the edits.
 	// Such a device may need SetServers with the present list.
 	Stranded []string `json:"stranded,omitempty"`
+	// MayBeOut says that no mailbox counts, since one has word to the device that paired this one, or to its earlier keys.
+	// That device may have been removed, which puts this one out too. A sync on any other device, and then here, tells.
+	MayBeOut bool `json:"may_be_out,omitempty"`
 }
 
 // LastSync reports on the latest round of Sync, ReceivePush or Doctor since the vault was opened. Before the first it is empty.
@@ -77,8 +80,8 @@ func (v *Vault) LastSync() SyncReport {
 			report.Unheard = append(report.Unheard, peer.Name)
 		}
 		if last.Left != nil {
-			report.Left = &Deposit{Mailboxes: last.Left.Got, Needed: last.Left.Needed, WithoutAttachments: last.FilesWait, OverQuota: last.OverQuota, Stranded: last.Stranded}
-			if last.LeftUntil != 0 {
+			report.Left = &Deposit{Mailboxes: last.Left.Got, Needed: last.Left.Needed, WithoutAttachments: last.FilesWait, OverQuota: last.OverQuota, Stranded: last.Stranded, MayBeOut: last.MayBeOut}
+			if last.LeftUntil != 0 && !last.MayBeOut {
 				report.Left.Until = time.UnixMilli(last.LeftUntil).UTC()
 			}
 		}

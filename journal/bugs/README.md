@@ -13,7 +13,6 @@ The letter gives the kind: **L** lost data or a false "synced", **S** security, 
 - [A removed device can still use the server of `daemon --serve`](a-removed-device-keeps-the-home-servers-token.md)
 - [A device that seldom gets its processor leaves silent servers late](a-throttled-device-leaves-silent-servers-late.md)
 - [An attachment fills a phone's disk](an-attachment-fills-a-phones-disk.md)
-- [Left edits that the random check still sees lost or missed](left-edits-that-are-still-missed.md)
 - [Six faults that the manual had filed as limits](C3-faults-that-were-filed-as-limits.md)
 - [A vault of several times the quota takes as many turns to erase](H10-a-vault-of-many-quotas-takes-many-turns.md)
 - [On very slow paths, agreement is sometimes late](H5-late-on-slow-paths.md)
@@ -56,7 +55,6 @@ The letter gives the kind: **L** lost data or a false "synced", **S** security, 
 - [A nearly full mailbox stops taking small edits at about 36 kB](a-nearly-full-mailbox-stops-taking-small-edits.md)
 - [A server's rate limit gives an upload a fifth of that rate, or ends it](a-rate-limit-starves-an-upload.md)
 - [A relay with a rate limit holds up an import, and the next password, beside idle mailboxes](a-rate-limited-relay-holds-up-an-import.md)
-- [Peers do not fetch the left edit of a folder that has run beside its copy](peers-do-not-fetch-a-copys-left-edit.md)
 - [An edit takes up to 65 s after a NAT has forgotten one idle connection](a-nat-forgets-one-idle-connection.md)
 - [A server's log does not name four limits when they are reached](reached-limits-are-not-logged.md)
 - [`status` counts fields in conflict as records](status-counts-fields-as-records.md)
@@ -65,7 +63,6 @@ The letter gives the kind: **L** lost data or a false "synced", **S** security, 
 - [Importing a split export into its own vault adds a second login](a-split-export-adds-a-second-login.md)
 - [`devices retire` on 0.8.0 waits for ever for an upgraded heir, beside a lost attachment](an-old-leaver-waits-beside-a-lost-attachment.md)
 - [With no daemon, `status` can misjudge the backup folder after a move or an upgrade](status-misjudges-backups-with-no-daemon.md)
-- [Two recoveries of one backup do not meet in a vault that has only own servers](two-recoveries-do-not-meet-on-own-servers.md)
 - [Seeds of the check of left edits that still fail](seeds-of-the-left-edit-check-that-still-fail.md)
 
 ## Limits
@@ -92,6 +89,15 @@ Each of these has the argument why no program could do better, a second reading 
 
 ## Fixed
 
+- [Left edits that the random check still sees lost or missed](left-edits-that-are-still-missed.md)
+- [Peers do not fetch the left edit of a folder that has run beside its copy](peers-do-not-fetch-a-copys-left-edit.md)
+- [Two recoveries of one backup do not meet in a vault that has only own servers](two-recoveries-do-not-meet-on-own-servers.md)
+- [A sweep ended before it had what a removed device had left](a-sweep-ends-too-soon.md)
+- [`sync` called an edit left where nobody would read it](an-edit-is-called-left-where-nobody-reads.md)
+- [A recovery from a removed device's backup missed the later servers](a-recovery-misses-the-later-servers.md)
+- [A newcomer trusted the echo of a sponsor that was behind](a-newcomer-trusts-the-echo-of-a-sponsor-that-is-behind.md)
+- [A device remembered every box that it had swept](a-sweep-remembers-every-box.md)
+- [The paper key did not bring a left edit](the-paper-key-did-not-bring-a-left-edit.md)
 - [A left edit is lost if all who confirmed it are put back](a-confirmed-edit-dies-with-its-holders.md)
 - [A mailbox that ran short of room lost an edit that had been called left](a-mailbox-short-of-room-loses-a-left-edit.md)
 - [A move forgot a missing attachment, and a second one split the vault](a-move-forgets-an-attachment-or-splits-the-vault.md)

@@ -45,7 +45,7 @@ func (w *world) noteLeft(d *device, v tally.Verdict) {
 	}
 	copies := map[*server]int{}
 	for _, s := range w.servers {
-		if slices.ContainsFunc(v.Left.Place, func(m tally.Mailbox) bool { return m.Written && m.Addr == s.entry.Addr }) {
+		if slices.ContainsFunc(v.Left.Holders, func(m tally.Mailbox) bool { return m.Addr == s.entry.Addr }) {
 			copies[s] = s.wipes
 		}
 	}

@@ -131,6 +131,10 @@ func warnIfNotLeft(left *keystead.Deposit) {
 	if left == nil {
 		return
 	}
+	if left.MayBeOut {
+		console.Warn("this device's edits do not count as left, since its earlier keys or the device that paired it may have been removed; sync on another device, and then here")
+		return
+	}
 	next := "sync here again"
 	if left.OverQuota {
 		next = "what they lack is too large for a mailbox, so sync there and here in turn, or while both are online"

@@ -224,7 +224,7 @@ interface Actions {
 
   overview: [Nothing, Overview];
   sync: [string, Nothing];
-  "last-sync": [Nothing, { unheard: string[]; left: { mailboxes: number; needed: number; stranded?: string[] } | null }];
+  "last-sync": [Nothing, { unheard: string[]; left: { mailboxes: number; needed: number; stranded?: string[]; may_be_out?: boolean } | null }];
   doctor: [string, { name: string; ok: boolean; detail: string; hint: string; remedy: string }[]];
   acknowledge: [string, Nothing];
   proof: [string, Nothing];

@@ -115,6 +115,7 @@ func (b *Mailbox) dismissed() []*membership.Member {
 		return nil
 	}
 	members := b.x.replica.Meeting.Dismissed()
+	members = append(members, b.untold(members)...)
 	return members[:min(len(members), maxDismissals)]
 }
 
@@ -244,6 +245,7 @@ func (b *Mailbox) CheckIn(w Write) *wire.CheckIn {
 	request := &wire.CheckIn{Keep: []wire.PartID{wire.Guard}, Have: read.Have, Follows: read.Follows, Nonce: read.Nonce, Notify: w.Notify}
 	b.keepSuperseded(w, request, letter, s)
 	b.addDismissals(request)
+	b.markForwarding(w.Acts)
 	b.addReplies(request, w.Plan)
 	b.listed = map[wire.PartID]bool{}
 	for _, p := range w.Plan.Parts {

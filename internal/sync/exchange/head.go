@@ -26,7 +26,7 @@ func (b *Mailbox) sealHead(letter *format.Letter, more []*format.Revision, count
 	x := b.x
 	fit := headFit{
 		share: headShare(len(x.replica.Peers.All())+1, len(b.memory().Receipt.Marks)), most: wire.MaxHead,
-		seal: func() []byte { return x.replica.Envelopes.Seal(letter, x.readersOfHead(letter)...) },
+		seal: func() []byte { return x.replica.Envelopes.Seal(letter, x.readersOfHead(letter, more)...) },
 		fewerActs: func() {
 			letter.Acts, letter.Pin = nil, nil
 			x.replica.Enclose(letter, x.replica.Offers.HeadActs(more, true), nil)
@@ -40,9 +40,10 @@ func (b *Mailbox) sealHead(letter *format.Letter, more []*format.Revision, count
 
 // readersOfHead returns the peers' keys. A writer opens its own head only through a reader that it knows, and a disk that
 // is put back may know none of them. So a head with parts is also for the paper key, which every copy of the folder knows.
-func (x *Exchange) readersOfHead(letter *format.Letter) []format.PublicKey {
+// So is one that says where the vault has gone.
+func (x *Exchange) readersOfHead(letter *format.Letter, forwarded []*format.Revision) []format.PublicKey {
 	keys := lists.Map(x.replica.Peers.All(), func(p *replica.Peer) format.PublicKey { return p.LinkDH })
-	if len(letter.Offer) > 0 {
+	if len(letter.Offer) > 0 || x.forwardsToPaper(forwarded) {
 		keys = append(keys, x.replica.Roster().Paper.LinkDH)
 	}
 	return keys

@@ -196,9 +196,9 @@ func OffServers(p *replica.Peer) bool {
 	return p.Route != wire.Relay.String() && p.Route != wire.Mailbox.String()
 }
 
-// MayMisplace reports whether a reader could take a peer to be still on an earlier list, having shown no statement
-// of that peer's. A newcomer cannot open what was left in the mailboxes before it came.
+// MayMisplace reports whether a reader could take a peer to be still on an earlier list, or to have nothing that this device lacks,
+// having shown no statement of that peer's. A newcomer cannot open what was left in the mailboxes before it came, and goes by this device's echo.
 func (x *Exchange) MayMisplace(p, reader *replica.Peer) bool {
 	row := reader.Stated.Row(p.ID)
-	return p != reader && (row == nil || row.Echo == 0) && x.replica.Places.HasChangedServers()
+	return p != reader && (row == nil || row.Echo == 0) && (x.replica.Places.HasChangedServers() || !x.replica.Graph().HoldsAll(p.Frontier))
 }

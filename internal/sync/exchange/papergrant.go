@@ -76,9 +76,9 @@ func (x *Exchange) paperShareOf(a *format.Revision, granted bool) *format.Revisi
 	return format.NewRevision(x.replica.Vault(), format.Header{Kind: format.Keys, Author: paper, Seq: 1, Op: op}, nil, unsigned)
 }
 
-// neededGrants returns that page of a deposit, unless this device has all that the deposit's writer had.
+// neededGrants returns that page of a deposit, unless this device has all that the deposit's writer had, or had parked.
 func (x *Exchange) neededGrants(o *Offer) []format.Item {
-	if x.replica.Graph().HoldsAll(o.Stated.Frontier()) {
+	if x.replica.Graph().HoldsAll(o.Stated.Frontier()) && !slices.ContainsFunc(o.items, isParked) {
 		return nil
 	}
 	return o.pick(func(item format.Item) bool { return item.Kind == format.GrantItem })

@@ -114,8 +114,8 @@ func (b *Mailbox) FetchReply(a Answer, from wire.SlotID) *wire.FetchRange {
 	return &wire.FetchRange{Slot: from, Part: b.replyID(b.x.replica.Self().LinkDH), Length: format.MaxItem}
 }
 
-// AwaitsReply reports whether FetchReply has yet to be answered.
-func (b *Mailbox) AwaitsReply() bool { return len(b.awaitedReplies) > 0 }
+// AwaitsReply reports whether FetchReply or AskAfterForebears has yet to be answered.
+func (b *Mailbox) AwaitsReply() bool { return len(b.awaitedReplies)+len(b.askedAfter) > 0 }
 
 // IsReply reports whether a part is one that FetchReply asks for.
 func (b *Mailbox) IsReply(part wire.PartID) bool { return part == b.replyID(b.x.replica.Self().LinkDH) }

@@ -22,11 +22,24 @@ func (b *Mailbox) unlisted() *servers.Sealed {
 	return nil
 }
 
+// forwardsToPaper reports whether a head with some later lists of servers must be for the paper key too.
+// The backup of a device that has since been removed opens no other, and knows only the earlier servers.
+func (x *Exchange) forwardsToPaper(forwarded []*format.Revision) bool {
+	return len(forwarded) > 0 && len(x.replica.Roster().Of(format.Remove)) > 0
+}
+
+// markForwarding gives the slot of such a head a part of one byte, since a sweep copies no slot without parts.
+func (b *Mailbox) markForwarding(forwarded []*format.Revision) {
+	if b.x.forwardsToPaper(forwarded) {
+		b.Reply(b.x.replica.Roster().Paper.LinkDH, []byte{0})
+	}
+}
+
 // withoutReplies leaves out the parts that are word to one device, as of its removal. They have no edits.
 func (b *Mailbox) withoutReplies(parts []wire.Extent) []wire.Extent {
 	replies := map[wire.PartID]bool{}
 	for _, m := range b.x.replica.Roster().Members {
-		replies[b.replyID(m.LinkDH)], replies[b.dismissalID(m.ID)] = true, true
+		replies[b.replyID(m.LinkDH)], replies[b.dismissalID(m.ID)] = !m.Paper, true
 	}
 	return slices.DeleteFunc(slices.Clone(parts), func(p wire.Extent) bool { return replies[p.Part] })
 }

@@ -37,6 +37,7 @@ func (b *Mailbox) MustSeeHead(w Write) bool {
 		return false
 	}
 	unknown := maps.Clone(b.held)
+	delete(unknown, b.replyID(b.x.replica.Roster().Paper.LinkDH)) // See markForwarding.
 	for _, m := range b.dismissed() {
 		delete(unknown, b.replyID(m.LinkDH))
 	}

@@ -160,6 +160,8 @@ func (b *Mailbox) declare(w Write, letter *format.Letter) {
 	leans := w.Plan.HasSupplier()
 	absent := func(p *Part) bool { return !p.Attachment && !b.Holds(p) && !slices.Contains(w.Inline, p) }
 	letter.Complete = !w.Plan.Cut && !slices.ContainsFunc(w.Plan.Parts, absent) && (!leans || b.isConfirmed())
+	// A device that is out plans nothing, and a sweep must not take that to mean that it had nothing to leave.
+	letter.Complete = letter.Complete && b.x.replica.Self().Paired()
 	if leans || w.Plan.Cut || sizeOfParts(pagesOf(w.Plan.Parts)) < keptFrom {
 		memory.KeptUntil = 0
 	} else if letter.Complete {

@@ -6,6 +6,8 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/replica"
 	"keystead.example/keystead/internal/vault/servers"
 )
@@ -21,9 +23,40 @@ func (b *Mailbox) isReading(a *servers.Abandoned, slot wire.SlotID) bool {
 	return slices.ContainsFunc(b.abandoned, func(in *inheritance) bool { return in.of == a && in.mark.Slot == slot })
 }
 
+// untold returns the devices that a peer has removed without reaching this mailbox, besides some. They would go on calling edits
+// left there, so whoever sweeps it leaves word too. That is decided once, at its first write since.
+func (b *Mailbox) untold(besides []*membership.Member) (members []*membership.Member) {
+	r := b.x.replica
+	for _, a := range r.Places.Abandoned() {
+		if !a.Lost {
+			continue
+		}
+		for _, m := range r.Roster().Members {
+			unreached := func(removal *format.Revision) bool {
+				p := b.x.Peer(removal.Author)
+				return p != nil && b.LacksNewsOf(p) && r.Roster().Predecessor(p.Admission) != m
+			}
+			if m.Standing() != membership.Removed || !r.Places.IsSwept(a, m) || slices.Contains(besides, m) {
+				continue
+			}
+			left := b.held[b.replyID(m.LinkDH)] > 0 && !slices.Contains(b.memory().RepliedTo, m.LinkDH)
+			if left || b.memory().WrotePos < a.Pos && slices.ContainsFunc(m.Removals, unreached) {
+				members = append(members, m)
+			}
+		}
+	}
+	return members
+}
+
+// precedesWord reports whether an answer is from before this device's word of a removal lay in the box.
+// A removed device may have called an edit left until then, in a slot that has been read already.
+func (b *Mailbox) precedesWord(a *servers.Abandoned, answer Answer) bool {
+	return a.Lost && answer.wrotePos < a.Pos && answer.owedWord
+}
+
 // noteSwept takes such slots from an answer. One that has expired or vanished unread leaves its box unread.
-func (b *Mailbox) noteSwept(a *servers.Abandoned, slots []*wire.Slot) {
-	r, box := b.x.replica, b.path.Channel
+func (b *Mailbox) noteSwept(a *servers.Abandoned, answer Answer) {
+	r, box, slots := b.x.replica, b.path.Channel, answer.Slots
 	left, shown := a.Unread[box]
 	for _, s := range slots {
 		if !shown && len(s.Head) == 0 && !b.isOwn(s) && b.x.Peer(b.memory().Owners[s.ID()]) == nil {
@@ -31,7 +64,7 @@ func (b *Mailbox) noteSwept(a *servers.Abandoned, slots []*wire.Slot) {
 		}
 	}
 	slots = slices.DeleteFunc(slices.Clone(slots), func(s *wire.Slot) bool {
-		return len(s.Head) == 0 || shown && !slices.ContainsFunc(left, inSlot(s.ID())) || b.isReading(a, s.ID())
+		return len(s.Head) == 0 || shown && !b.precedesWord(a, answer) && !slices.ContainsFunc(left, inSlot(s.ID())) || b.isReading(a, s.ID())
 	})
 	for _, s := range slots { // One head may have the admission with which another's chain begins.
 		r.IsHeirsHead(a, s.Head)
@@ -91,7 +124,16 @@ func (b *Mailbox) endSwept(in *inheritance) {
 		if !o.Complete && len(missing) > 0 {
 			r.Places.NotePartial(a)
 		}
+		for _, tip := range history.Of(missing, o.Stated.Device) {
+			if o.Complete {
+				r.Places.NoteReached(a, tip)
+			} else {
+				r.Places.NoteAnnounced(a, box, tip)
+			}
+		}
 		r.Places.NoteOpened(r.WriterOf(a, o.Stated.Device).LinkDH, o.Stated.Counter)
+	} else if in.sealed != nil && in.sealed.Listed && in.sealed.Parts == nil {
+		r.Places.NoteAnnounced(a, box, format.Ref{})
 	}
 	r.Places.SetUnread(a, box, slices.DeleteFunc(a.Unread[box], inSlot(in.mark.Slot)))
 }

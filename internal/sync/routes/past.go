@@ -1,9 +1,11 @@
 package routes
 
 import (
+	"maps"
 	"slices"
 
 	"keystead.example/keystead/internal/lists"
+	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/tally"
 	"keystead.example/keystead/internal/vault/servers"
@@ -18,6 +20,7 @@ type search struct {
 }
 
 func (m *Map) addSearches() {
+	inUse := maps.Clone(m.Boxes)
 	for _, a := range m.replica.Places.Abandoned() {
 		sites, whole := m.replica.Places.PastSites(a)
 		one := search{of: a, whole: whole}
@@ -30,6 +33,20 @@ func (m *Map) addSearches() {
 		}
 		m.searches = append(m.searches, one)
 	}
+	m.searched = slices.DeleteFunc(slices.Collect(maps.Keys(m.Boxes)), func(box wire.Name) bool { return inUse[box] })
+}
+
+// Spent returns the boxes that are on the map only for such slots, and have given them. Nothing of those need be remembered, unless it has lost data.
+func (m *Map) Spent() []wire.Name {
+	if !m.HasServers() { // They are then its last resort.
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(m.searched), func(box wire.Name) bool {
+		return slices.ContainsFunc(m.searches, func(s search) bool {
+			unfinished := len(s.of.Unread[box]) > 0 || !s.of.Read && !s.of.IsRead(box)
+			return unfinished || m.replica.Boxes.WentBackSince(box, s.of.At)
+		})
+	})
 }
 
 // ongoing leaves out the searches that have ended since the map was drawn.
@@ -43,10 +60,15 @@ func (m *Map) ongoing() []search {
 
 // progress returns what a site's mailboxes have given of some slots, in any round.
 func (m *Map) progress(a *servers.Abandoned, s Site) tally.Place {
+	// A slot that does not open may tell of a backlog, and most have none. So one usual mailbox may be dead without a doubt.
+	unread := func(route int) bool { return !a.IsRead(m.Routes[route].Channel) }
+	usual := s.six[:min(len(s.six), mailboxCount)]
+	fewRead := len(slices.DeleteFunc(slices.Clone(usual), unread)) < tally.ToRead(len(usual))
 	return lists.Map(s.Mailboxes, func(route int) tally.Mailbox {
 		path := m.Routes[route].Path
 		lost := m.replica.Boxes.WentBackSince(path.Channel, a.At) || m.replica.Places.Convicted(path.Server.Key)
-		return tally.Mailbox{Addr: path.Server.Addr, Beside: !s.Counts(route), Read: a.IsRead(path.Channel), Lost: lost}
+		does, may := a.Announces(path.Channel, func(tip format.Ref) bool { return m.replica.HasSwept(a, tip) })
+		return tally.Mailbox{Addr: path.Server.Addr, Beside: !s.Counts(route), Read: !unread(route), Lost: lost, Announces: does || may && fewRead}
 	})
 }
 
@@ -59,6 +81,12 @@ func (m *Map) isSearched(a *servers.Abandoned, s Site) bool {
 	return place.Searches().Enough() && len(m.replica.Wanted.MissingChunks()) == 0
 }
 
+// restsOnWord reports whether too few of a site's mailboxes count, and some only tell of edits that have not come.
+func (m *Map) restsOnWord(a *servers.Abandoned, s Site) bool {
+	place := m.progress(a, s)
+	return !place.Reads().Enough() && slices.ContainsFunc(place, func(m tally.Mailbox) bool { return m.Announces })
+}
+
 // HasRead reports whether enough mailboxes have given some slots in every site that counts, and whether no site has any more to give.
 func (m *Map) HasRead(a *servers.Abandoned) (enough, all bool) {
 	i := slices.IndexFunc(m.searches, func(s search) bool { return s.of == a })
@@ -67,7 +95,25 @@ func (m *Map) HasRead(a *servers.Abandoned) (enough, all bool) {
 	}
 	search := m.searches[i]
 	enough = search.whole && !slices.ContainsFunc(search.counted, func(s Site) bool { return !m.progress(a, s).Searches().Enough() })
+	// An attachment may lie in one mailbox only. Once a checkpoint has a held one, no other doubt stands for it.
+	if enough && a.Lost && !a.Enough && m.replica.Wanted.LacksAttachments() {
+		unread := func(route int) bool { return !a.IsRead(m.Routes[route].Channel) }
+		enough = !slices.ContainsFunc(search.counted, func(s Site) bool { return slices.ContainsFunc(s.six, unread) })
+	}
+	// A backlog that the anchors tell of lies in the six of its author's edition, which is another site.
+	if slices.ContainsFunc(search.counted, func(s Site) bool { return m.restsOnWord(a, s) }) {
+		enough = enough && !slices.ContainsFunc(search.other, func(s Site) bool { return !s.Own && !m.isSearched(a, s) })
+	}
 	return enough, enough && !slices.ContainsFunc(slices.Concat(search.counted, search.other), func(s Site) bool { return !m.isSearched(a, s) })
+}
+
+// HasSeenLoss reports whether too little has been read of a site that counts, in which a mailbox has lost data.
+func (m *Map) HasSeenLoss(a *servers.Abandoned) bool {
+	short := func(s Site) bool {
+		place := m.progress(a, s)
+		return !place.Searches().Enough() && slices.ContainsFunc(place, func(m tally.Mailbox) bool { return m.Lost && m.Read })
+	}
+	return slices.ContainsFunc(m.searches, func(s search) bool { return s.of == a && slices.ContainsFunc(s.counted, short) })
 }
 
 // Owed returns the sites that count for slots which a sync may not do without. inRound adds what a mailbox has said in the present round.
@@ -96,12 +142,16 @@ func (m *Map) OwesTooMany() bool {
 func (m *Map) chooseSearches(want []Choice, c Conditions) []Choice {
 	for _, search := range m.ongoing() {
 		for i, s := range slices.Concat(search.counted, search.other) {
-			if m.isSearched(search.of, s) {
+			counts := i < len(search.counted)
+			lacksFiles := counts && search.of.Lost && search.of.IsOwed() && m.replica.Wanted.LacksAttachments()
+			if m.isSearched(search.of, s) && !lacksFiles {
+				if counts {
+					want = m.chooseStragglers(want, search.of, s, c)
+				}
 				continue
 			}
-			counts := i < len(search.counted)
 			var depth uint8
-			if s.Own || counts && c.Asked && search.of.IsOwed() || slices.ContainsFunc(m.progress(search.of, s), func(m tally.Mailbox) bool { return m.Lost }) {
+			if s.Own || lacksFiles || counts && c.Asked && search.of.IsOwed() || slices.ContainsFunc(m.progress(search.of, s), func(m tally.Mailbox) bool { return m.Lost || m.Announces }) {
 				depth = mailboxDepth
 			}
 			choices, _ := c.choose(nil, s.six, mailboxCount, depth, c.Standby)
@@ -112,6 +162,24 @@ func (m *Map) chooseSearches(want []Choice, c Conditions) []Choice {
 				choice.Spare = choice.Spare || !counts
 				want = withChoice(want, choice)
 			}
+		}
+	}
+	return want
+}
+
+// chooseStragglers goes on trying the mailboxes at home that a sweep has done without. A device that is new, or has been put back,
+// cannot tell that the others have lost data, and so one of those may have the last copy. No sync waits for them.
+func (m *Map) chooseStragglers(want []Choice, a *servers.Abandoned, s Site, c Conditions) []Choice {
+	if !a.Lost || a.GivenUp || s.Secret != m.replica.Places.HomeSecret() {
+		return want
+	}
+	// A recovery that has put out the only servers' device looks there at each sync. A second one from the same backup knows no others.
+	lastResort := !m.HasServers() && c.Asked
+	for rank, route := range s.six {
+		if lastResort {
+			want = withChoice(want, Choice{Route: route, Rank: rank})
+		} else if !a.IsRead(m.Routes[route].Channel) && (rank < mailboxCount || c.Asked) {
+			want = withChoice(want, Choice{Route: route, Rank: rank, Spare: true})
 		}
 	}
 	return want

@@ -157,6 +157,12 @@ func (cs *Set) ToLeaveUnawaited(packed records.Packed) map[format.Hash]bool {
 	return marked
 }
 
+// IsUnawaited returns a test of whether an active checkpoint marks a chunk so.
+func (cs *Set) IsUnawaited() func(format.Hash) bool {
+	marked := cs.unawaited()
+	return func(h format.Hash) bool { return marked[h] }
+}
+
 // ForgottenChunks returns the missing chunks that are asked for and not shown as to come. Either only history under
 // the active checkpoints names them, or they are unawaited and no peer is known to have them.
 func (cs *Set) ForgottenChunks() map[format.Hash]bool {

@@ -13,6 +13,7 @@ type ContactView interface {
 	InTouch() bool
 	Compare(p *peers.Peer) *peers.Compared
 	MustFetchFrom(p *peers.Peer) bool
+	AwaitsOvertaken(p *peers.Peer) bool
 	Awaits(id format.DeviceID) bool
 	MayLackActsOf(s *format.SignedStatement) bool
 	LacksOnlyLostAttachments() bool

@@ -47,7 +47,7 @@ func (r *Replica) takeLost(a *servers.Abandoned, writer format.DeviceID, all []*
 // isLostAuthors reports whether no paired device will bring an edit, and the owner has not spurned its author.
 func (r *Replica) isLostAuthors(a *servers.Abandoned, writer format.DeviceID, rev *format.Revision) bool {
 	author := r.trust.Roster().Get(rev.Author)
-	if author.Paired() || r.places.IsSpurned(rev.Author) {
+	if author.Paired() && (a.Staying == nil || a.Staying[rev.Author]) || r.places.IsSpurned(rev.Author) {
 		return false
 	}
 	if author != nil || a.Heirs[rev.Author] != nil {
@@ -55,17 +55,21 @@ func (r *Replica) isLostAuthors(a *servers.Abandoned, writer format.DeviceID, re
 	}
 	// A slot has only what its readers lacked, so after a recovery the author's admission may be nowhere. The writer could
 	// have signed any edit itself, so nothing is risked by taking its word.
-	return !a.Others[rev.Author] && !r.places.IsSpurned(writer)
+	return (!a.Others[rev.Author] || a.Staying != nil) && !r.places.IsSpurned(writer)
 }
 
 // TakePaperGrants takes that page of a deposit of this folder's own. A restore may have made it forget the key of the edits there.
 func (r *Replica) TakePaperGrants(page *Mail) {
 	for _, rev := range page.ParsedRevisions {
-		if rev.Kind == format.Keys && len(r.places.Grants()) < maxOwnGrants {
-			r.places.KeepGrant(rev)
-		}
+		r.keepOwnGrant(rev)
 	}
-	r.tx.Mark(txn.Upkeep)
+}
+
+func (r *Replica) keepOwnGrant(rev *format.Revision) {
+	if rev.Kind == format.Keys && len(r.places.Grants()) < maxOwnGrants {
+		r.places.KeepGrant(rev)
+		r.tx.Mark(txn.Upkeep)
+	}
 }
 
 // maxOwnGrants bounds what a thief with this folder's keys can make it store in that way.

@@ -67,7 +67,7 @@ func (r *Replica) giveUp(reason status.Reason) bool {
 		r.places.GiveUpSealed()
 		r.announceSwept()
 	case status.NoKey:
-		if !r.dropLost(isKeyless) {
+		if !r.dropLost(r.status.IsKeyless()) {
 			return false
 		}
 	default:

@@ -10,6 +10,7 @@ func (r *Replica) TakeOwnPage(m *Mail) {
 	for _, rev := range m.ParsedRevisions {
 		if !r.local.Graph.Holds(rev.Ref()) && !r.local.Graph.HoldsAll(rev.Parents) && r.gate.Admissible(m, rev) == nil {
 			r.carried.Park(rev)
+			r.keepOwnGrant(rev) // If its parents never come, nothing else opens the edits that follow it.
 		}
 	}
 }

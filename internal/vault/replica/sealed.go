@@ -6,6 +6,7 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/carried"
+	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/servers"
 )
 
@@ -40,8 +41,13 @@ func (r *Replica) SealedWriter(a *servers.Abandoned, head []byte, counterOf func
 
 // openSealed holds the edits in the copies. No key of the paper's is kept, since it would open every later deposit.
 // A copy that is still being fetched stays. One that the paper key does not open is of no use here, and leaves the doubt of a bound.
-func (r *Replica) openSealed(paper *crypt.Device) {
-	a, copies, heads := &servers.Abandoned{Lost: true}, slices.DeleteFunc(r.places.Sealed(), r.places.IsOfPeer), map[*servers.Sealed]*Mail{}
+// The recovery has yet to remove anybody, so staying says whom it will keep.
+func (r *Replica) openSealed(paper *crypt.Device, staying []*membership.Member) {
+	a := &servers.Abandoned{Lost: true, Staying: map[format.DeviceID]bool{r.local.ID: true}}
+	for _, m := range staying {
+		a.Staying[m.ID] = true
+	}
+	copies, heads := slices.DeleteFunc(r.places.Sealed(), r.places.IsOfPeer), map[*servers.Sealed]*Mail{}
 	for _, s := range copies {
 		o, err := paper.Link.OpeningKey().Open(r.places.HomeSecret(), r.places.SealedHead(s))
 		if m := (&Mail{Key: o.Sender}); err == nil && m.Parse(r.local.Vault, o.Version, o.Letter) == nil && m.Stated != nil && r.readParts != nil {

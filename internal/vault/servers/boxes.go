@@ -84,6 +84,8 @@ type Box struct {
 	Inherited bool `cbor:"814,keyasint,omitempty"`
 	// WordAt is when it last left word of removals there.
 	WordAt int64 `cbor:"792,keyasint,omitempty"`
+	// ToForebear has the slots with word to a device that this one descends from.
+	ToForebear []wire.Mark `cbor:"940,keyasint,omitempty"`
 	// Earlier releases also used the keys 30 and 791.
 }
 
@@ -122,6 +124,17 @@ func (b *Box) NoteWithheld(s *wire.Slot, expiredEarly bool) bool {
 		delete(b.Owners, s.ID())
 	}
 	return withheld
+}
+
+// NoteWordToForebear adds a slot to ToForebear, until it is written again.
+func (b *Box) NoteWordToForebear(slot wire.SlotID) {
+	b.ToForebear = slices.DeleteFunc(b.ToForebear, func(m wire.Mark) bool { return m.Slot == slot || b.Receipt.Find(m.Slot) != m })
+	b.ToForebear = append(b.ToForebear, b.Receipt.Find(slot))
+}
+
+// HasWordToForebear reports whether the mailbox still has such a slot.
+func (b *Box) HasWordToForebear() bool {
+	return slices.ContainsFunc(b.ToForebear, func(m wire.Mark) bool { return m.Counter != 0 && b.Receipt.Find(m.Slot) == m })
 }
 
 // ForeignReceipt is a peer's receipt that shows more than ours. Our next one must cover it.

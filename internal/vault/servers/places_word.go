@@ -150,6 +150,9 @@ func (pl *Places) TakeWord(word *format.Swept) (hadAll bool) {
 	if a == nil && !f.Unswept && !f.Bound && f.Opened == nil || word.Removals != pl.removalsDigest() {
 		return false
 	}
+	if a != nil && a.SawLoss { // The peer may have taken those mailboxes for whole.
+		return false
+	}
 	if pl.endUnswept(); f.Bound {
 		f.Bound = false
 		pl.saveFound()
@@ -172,7 +175,7 @@ func (pl *Places) SettleWord(handedOver bool) (news bool) {
 		}
 	}
 	pl.DropSealed(func(s *Sealed) bool {
-		return pl.IsHeard(s.Writer, s.Counter) || pl.hasComeFromPeer(s) || !s.Listed && (a == nil || a.Read)
+		return pl.IsHeard(s.Writer, s.Counter) || pl.hasComeFromPeer(s) || !s.Listed && (a == nil || a.GivenUp || a.IsRead(s.Box))
 	})
 	if slices.ContainsFunc(f.Word.Writers, pl.isOver) {
 		f.Word.Writers = slices.DeleteFunc(f.Word.Writers, pl.isOver)

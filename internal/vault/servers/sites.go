@@ -149,10 +149,15 @@ func (pl *Places) needsOwnServers(stated func(*peers.Peer) *format.Revision) fun
 	return pl.statesNoList(stated)
 }
 
-// StatesNoMailbox returns a test of whether a peer's last statement shows that it knew of none. Nothing can be left for such a peer.
+// StatesNoMailbox returns a test of whether a peer's last statement shows that it knew of none, or only of offers that it knew to have ended.
+// Nothing can be left for such a peer.
 func (pl *Places) StatesNoMailbox() func(*peers.Peer) bool {
-	noList, offers := pl.statesNoList(pl.statedLists()), pl.trust.Roster().Of(format.Serve)
-	return func(p *peers.Peer) bool { return p.Stated.Counter != 0 && noList(p) && !pl.confirmedAny(p, offers) }
+	stated := pl.statedLists()
+	noList, offered := pl.statesNoList(stated), pl.offeredSites(stated)
+	return func(p *peers.Peer) bool {
+		known := func(s Site) bool { return len(s.List.Mailboxes) > 0 && s.Joins(p) && pl.peers.Confirmed(p, s.act) }
+		return p.Stated.Counter != 0 && noList(p) && !slices.ContainsFunc(offered, known)
+	}
 }
 
 // statesNoList returns a test of whether a peer's list, if it has one, lacks mailboxes.

@@ -2,9 +2,12 @@ package status
 
 import (
 	"slices"
+	"sync"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/carried"
 	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/records/codec"
 )
@@ -29,8 +32,9 @@ func (rp *Reporter) Unread() Unread {
 	if rp.access.AwaitsKeyOfBase() {
 		keyless = len(rp.checkpoints.Holes().Edits) // The snapshot that has them needs only its key.
 	}
+	isKeyless := rp.IsKeyless()
 	for _, o := range rp.carried.Orphans() {
-		if o.Waiting && !o.IsParked() && !rp.local.Graph.Holds(o.Ref) { // One that a peer has brought counts like any edit.
+		if isKeyless(&o) && !o.IsParked() && !rp.local.Graph.Holds(o.Ref) { // One that a peer has brought counts like any edit.
 			absent, keyless = absent+1, keyless+1
 		}
 	}
@@ -54,6 +58,17 @@ func (rp *Reporter) Unread() Unread {
 	}
 	u.Newer = max(u.Newer, rp.current.Newer()) + later
 	return u
+}
+
+// IsKeyless returns a test of whether a stored edit that the history lacks waits for its key. A locked device has not tried to
+// open what a sweep has found, but the grants name their keys.
+func (rp *Reporter) IsKeyless() func(*carried.Entry) bool {
+	granted := sync.OnceValue(func() map[format.KeyID]bool {
+		return keys.GrantedBy(slices.Concat(rp.trust.Roster().Of(format.Keys), rp.carried.LostGrants()), rp.local.ID)
+	})
+	return func(o *carried.Entry) bool {
+		return o.Waiting || o.Lost && o.IsEdit() && len(o.Body) >= len(format.KeyID{}) && !granted()[format.KeyID(o.Body)]
+	}
 }
 
 // HeldCount counts the held values, or while they cannot be counted, the edits that may have some.

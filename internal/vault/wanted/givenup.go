@@ -10,6 +10,15 @@ import (
 // ChunksLacked is ChunksToCome, less those that the owner has given up.
 func (st *Chunks) ChunksLacked() int { return st.toComeWithout(st.local.GivenUp) }
 
+// LacksAttachments reports whether a chunk is lacked, or is missing from a held attachment for which nothing waits any more.
+func (st *Chunks) LacksAttachments() bool {
+	if len(st.chunks.Missing()) == 0 {
+		return false
+	}
+	unawaited := st.checkpoints.IsUnawaited()
+	return st.ChunksLacked() > 0 || slices.ContainsFunc(st.chunks.Missing(), func(h format.Hash) bool { return unawaited(h) && !slices.Contains(st.local.GivenUp, h) })
+}
+
 // MissingAmong returns those of some chunks that have yet to come.
 func (st *Chunks) MissingAmong(chunks []format.Hash) []format.Hash {
 	return slices.DeleteFunc(slices.Clone(chunks), func(h format.Hash) bool { return !st.chunks.Misses(h) })

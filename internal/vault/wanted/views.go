@@ -13,6 +13,7 @@ type ChunksView interface {
 	MayHaveChunks(p *peers.Peer) bool
 	HasChunksFor(p *peers.Peer) bool
 	MissingChunks() []format.Hash
+	LacksAttachments() bool
 	PutChunk(data []byte) format.Hash
 	Abandon(chunks []format.Hash)
 	Strays() []format.Hash

@@ -134,7 +134,7 @@ const (
 	AgeSlack = time.Second
 )
 
-// CutUnderAgreed reports whether some device has erased by agreement an edit or a checkpoint of an author's, which a disk's
+// CutUnderAgreed reports whether some device has erased by agreement, or kept in a recovery, an edit or a checkpoint of an author's, which a disk's
 // removals would hold if there were no keeps, or would have held before a roll that marks it.
 func (mo *Model) CutUnderAgreed(d *Device, author format.DeviceID) bool {
 	var acts, cut Set
@@ -146,6 +146,6 @@ func (mo *Model) CutUnderAgreed(d *Device, author format.DeviceID) bool {
 			acts = acts.With(a)
 		}
 	}
-	cut = cut.Union(d.Disk.Holds.Minus(mo.Applied(d.Disk.Holds, acts))).Intersect(mo.erasedByAny)
+	cut = cut.Union(d.Disk.Holds.Minus(mo.Applied(d.Disk.Holds, acts))).Intersect(mo.erasedByAny.Union(mo.keptByRecovery))
 	return slices.ContainsFunc(slices.Collect(mo.In(cut)), func(r *Revision) bool { return r.Author == author })
 }

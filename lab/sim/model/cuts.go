@@ -96,6 +96,7 @@ func (mo *Model) CheckKeeps(d *Device, before *Holdings, written []*Revision) {
 				mo.env.Stats["edits kept under an agreed checkpoint"]++
 			case recovers && before.Holds.Has(r), mo.recovered(d.Disk.Acts, r):
 				mo.env.Stats["edits kept by a recovery"]++
+				mo.keptByRecovery = mo.keptByRecovery.With(r)
 			default:
 				env.Fail("keep", "%s vouches for %s, which is under no agreed checkpoint there", d.Name, mo.Label(r))
 			}

@@ -60,6 +60,7 @@ type Model struct {
 	Rolls          Set
 	agreedTo       Set                           // what the owner's devices have erased by agreement, as applied
 	erasedByAny    Set                           // the same, with what stolen ones have
+	keptByRecovery Set                           // the edits that a recovery has kept past a cut, since it showed them
 	MadeUp         Set                           // the checkpoints that have merged edits which had been given up
 	Branches       int                           // how many revisions have started one
 	used           map[format.DeviceID]Set       // the checkpoints that each identity has ever used

@@ -40,6 +40,9 @@ var events = map[string]event{
 	"lock":         {write: (*household).staysLocked, weight: 1},
 	"tight-disk":   {write: (*household).lacksRoom, weight: 1},
 	"slow-link":    {write: (*household).hasSlowLink, weight: 1},
+	// These are drawn only if they are named, so that the other seeds keep their stories.
+	"still-in-use": {write: (*household).usesRemoved},
+	"old-backup":   {write: (*household).recoversRemoved},
 }
 
 // Events returns the names that Left takes.
@@ -204,6 +207,40 @@ func (h *household) removesSpare() {
 	h.here = without(h.here, n)
 	h.runs(by, "remove", by, n)
 	h.spreads()
+}
+
+// usesRemoved has a device leave an edit after its removal, of which its remover may have told only a device nearby.
+func (h *household) usesRemoved() {
+	d := h.one()
+	by := h.other(d)
+	h.here, h.saved = without(h.here, d), append(without(without(h.saved, d), by), by)
+	h.try("backup", by)
+	h.runs(by, "remove", by, d)
+	if len(h.here) > 1 && h.IntN(2) == 0 {
+		o := h.other(by)
+		h.meets(by, o)
+		h.visit(o)
+	}
+	if h.meanwhile(); h.IntN(3) == 0 {
+		h.apart(d, "renew", d)
+	}
+	h.leaves(d)
+	h.try("destroy", d)
+}
+
+// recoversRemoved recovers the backup of a device that was lost and removed some events ago.
+func (h *household) recoversRemoved() {
+	d := h.one()
+	by := h.other(d)
+	h.backs(d)
+	h.lose(d)
+	h.removes(by)
+	h.spreads()
+	if h.during(); !h.moved {
+		h.spreads()
+		h.saved = []string{d}
+		h.rescues()
+	}
 }
 
 // retires takes a device through retiring, with its heir nearby or by turns. If that is refused, it stays in a drawer.

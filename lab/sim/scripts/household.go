@@ -1,6 +1,7 @@
 package scripts
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -42,6 +43,9 @@ const (
 	offered
 )
 
+// namedWeight is that of an event which is drawn only if it is named.
+const namedWeight = 6
+
 // mostDevices bounds the cost of a run.
 const mostDevices = 8
 
@@ -49,7 +53,7 @@ const mostDevices = 8
 // named, or of all.
 func Left(seed uint64, names ...string) string {
 	if len(names) == 0 {
-		names = Events()
+		names = slices.DeleteFunc(Events(), func(name string) bool { return events[name].weight == 0 })
 	}
 	h := &household{author: &author{Rand: rand.New(rand.NewPCG(seed, 9))}}
 	var chosen []string
@@ -72,7 +76,7 @@ func Left(seed uint64, names ...string) string {
 func (h *household) drawEvent(names []string) string {
 	var weighted []string
 	for _, name := range names {
-		weighted = append(weighted, slices.Repeat([]string{name}, events[name].weight)...)
+		weighted = append(weighted, slices.Repeat([]string{name}, cmp.Or(events[name].weight, namedWeight))...)
 	}
 	return pick(h.author, weighted...)
 }

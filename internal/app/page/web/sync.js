@@ -30,7 +30,10 @@ export async function syncNow() {
         ? "If you have chosen new servers on another device, choose that list here too, under Tools."
         : "Some of your servers cannot be reached."),
     unheard.length > 0 && `No word from ${quoted(unheard)}: edits made there may be missing here.`,
+    left?.may_be_out &&
+      "The device that paired this one may have been removed, so this one's edits may not be read. Sync on another device, and then here.",
     left &&
+      !left.may_be_out &&
       left.mailboxes < left.needed &&
       `Too few of your servers have this device's edits, so another device may sync without them. ${
         left.stranded?.length

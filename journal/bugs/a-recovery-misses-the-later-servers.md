@@ -1,0 +1,21 @@
+# A recovery from a removed device's backup missed the later servers
+
+State: fixed
+
+**Found by** a model, while it traced seed 23663 of [the check of left edits](../checking-left-edits.md). It was not tried on the real programs.
+
+**How it showed.** A laptop is lost and removed. The vault takes other servers, and an edit is left there. All devices are lost, and the laptop's backup is recovered. Its `sync` succeeds without the edit, and it has no doubt.
+
+**Cause.** The slots on the old servers say where the vault has gone. But their heads were not for the removed laptop, and had no parts. So they were not for the paper key either, and no sweep copied them.
+
+| Option | Verdict |
+|---|---|
+| Put the list in the word of removal, which the backup opens | No. A thief would learn the new servers |
+| A recovery copies every slot that does not open | No. Most have nothing, and [raised a doubt that nothing ended](../every-device-sweeps.md) |
+| **Such a head is for the paper key too, and its slot has a part of one byte** | Taken, once the vault has removed a device |
+
+The recovered device then has the doubt `sealed`. The paper key opens the head, and a second use opens what lies on the later servers.
+
+**What it leaves.** No slot leads on from an offer that has ended, and those of 0.8.0 lack the mark.
+
+**Test.** The scenario `a-removed-devices-backup-finds-the-later-servers`. **Cost:** about 100 bytes in each visit to an earlier list.

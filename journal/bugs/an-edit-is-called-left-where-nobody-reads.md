@@ -1,0 +1,55 @@
+# `sync` called an edit left where nobody would read it
+
+State: fixed
+
+**Found by** [the simulator's check of left edits](../checking-left-edits.md). The second and third parts were found by reading, and shown there. None was tried on the real programs.
+
+## Keys that descend from a removed device
+
+**How it showed** (seed 1326). A device is removed and swept, and has not heard of that. A copy of its folder takes new keys, or it pairs a newcomer. The new keys call an edit left, and the others' `sync` succeeds without it.
+
+**Cause.** Word of a removal is addressed to the removed keys, and a sweep reads each slot once.
+
+| Option | Verdict |
+|---|---|
+| The sweep also reads slots that appear later in its week | Not built. A thief could then have new values held on every device for a week, with new keys each time, and a held value makes `get` exit 7 |
+| Call nothing left while any peer's slot does not open | Not built. That is also the ordinary newcomer beside a sleeper, whose edit is left in truth |
+| Open the word with the earlier key | `renew --keep-old` keeps none, and a newcomer never had it |
+| **Look whether word to the earlier keys, or to the sponsor, lies in the slot** | Taken. The part's name follows from their link key, so one byte shows it |
+
+While such word lies there, `sync` says that the edits do not count as left, and why. They are deposited all the same. The remover's next `sync` answers the new keys, which then know that they are out, and `join` hands the edit over.
+The sign is unsigned. A thief can make it only where he can already raise the doubt `unopened`, or for a slot's first write.
+
+A device that is recovered from a backup asks after the backup's writer, in strangers' slots only (seed 22287). There such word is most likely another recovery's.
+
+**Tests.** `a-second-recovery-leaves-nothing-where-the-first-has-swept`, `a-removed-devices-copy-leaves-an-edit-after-the-sweep`, `a-removed-devices-newcomer-leaves-an-edit-after-the-sweep`.
+
+**Cost.** Up to four requests of one byte, for each head that is for others, while some peer has not heard of this device. `left` gains the key `may_be_out`.
+
+## A remover that reaches no mailbox
+
+**How it showed.** A removes B, and tells C nearby. C sweeps. B, which is still in use, finds no word of its removal, and calls an edit left. C's `sync` succeeds without it.
+
+**Cause.** Every device sweeps, but only the remover left word.
+
+**Fix.** A device that sweeps a box at home leaves word too, if the remover's slot there is older than its news. That is decided once, at its first write.
+
+**Test.** `whoever-sweeps-leaves-word-of-the-removal`. **Cost:** about 400 bytes for each mailbox at home, on each device that hears of a removal before the remover has written there.
+
+## Between the reading and the word
+
+**How it showed.** A reads B's slot, and loses its link before its word arrives. B calls an edit left. A never reads that slot again.
+
+**Fix.** A box stays open to further deposits until the answer to the check-in that leaves the word. A thief gains that round trip, or more if his own mailbox refuses the check-in. What he writes is only held, within his share.
+
+**Test.** `a-sweep-stays-open-until-its-word-is-left`.
+
+## A peer whose only server has gone
+
+**How it showed** (seeds 20074, 21162, 21324). The device that offered the vault's only server is removed. Another sets a list, and calls an edit left there. A third, which has no server now, removes the author and succeeds without the edit.
+
+**Cause.** A peer counted as within reach if it had ever heard of an offer.
+
+**Fix.** It must have heard of one that it still reads. Otherwise it is named as stranded, as one that never had a server is.
+
+**Test.** `nothing-is-left-for-a-peer-whose-offer-has-ended`.
