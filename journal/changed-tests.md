@@ -1585,3 +1585,8 @@ Three model testers, none of whom wrote these tests, read the changes and ran no
 ## A second move
 
 `TestTheOldStoreStaysWithAnEditThatWasNotMoved` no longer wants a second move refused, since that [now keeps the store](bugs/a-second-move-deletes-moved-from.md). `TestLaterMovesKeepTheStoreWithAnUnreadEdit` wants the edit readable after it.
+
+## The planted bugs' control, and the stall clock
+
+The control of the planted bugs no longer runs each scenario at seed 1 and each race at 20 seeds, since `lab/sim/suite` makes exactly those runs. It still builds through the overlay, and runs the random scripts and the upgrades.
+`TestAPassCountsForATurnAtMostAndAPauseCountsAgain` now says that its stuck pass has joined the queue, and also checks `Queued`. Nobody else has read either change yet.

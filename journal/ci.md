@@ -42,3 +42,16 @@ Two tests of `server` stalled for over 16 s, and met the default limit on a hand
 
 With its tools installed, only measurements that want a flag, the importer's test of outside samples, and one step of the page that looks inside Firefox.
 One test needed 32 bits, and so never ran. `arm-check` now runs it.
+
+## Back under twenty minutes
+
+A run had grown to 1,240 to 1,410 s. In the slowest, builds took 195 s, the programs 199, the real clock 191, the race detector 223, and the computing tests with the planted bugs 602.
+The checks of the programs and of races both have long serial ends.
+
+| Change | Why | Measured |
+|---|---|---|
+| Planted bugs run beside the programs' checks, and the computing tests beside the race detector, both under `nice -n 19` | They fill processors that were idle. The tests on the real clock still run alone | only in whole runs |
+| The planted bugs' control no longer runs every scenario and race | `lab/sim/suite` makes the same runs, which its comment puts at over twenty minutes of processor time | The control now takes 67 s on four busy cores |
+| `GOGC=400` for the planted bugs' builds | The compiler collects less often | A rebuild from `proto/format` up: 61 s of processor time for 71, one run each |
+
+The catcher of each bug was already tried first, and only 5 of 328 had moved in the last run. Building without inlining was tried again: 45 s for 61, but the simulator ran a quarter longer, so it stays out.

@@ -46,7 +46,30 @@ In the study, on sixteen machines of 8 cores, 0.8.0 had no violation and a p99 o
 
 ## What it costs
 
-- A starved device [leaves a silent server later](bugs/a-throttled-device-leaves-silent-servers-late.md).
+- A starved device leaves a silent server later. So did one that was only throttled, [until a pause counted again](bugs/a-throttled-device-leaves-silent-servers-late.md).
 - If every server is down and only an outer mailbox returns, 8 to 38 s into the outage, it is found at the hourly probe.
 - It does nothing for overloaded servers beside idle devices.
-- The simulator has no run queue. Only the first change has a scenario, and the clock has unit tests and these runs.
+
+## A run queue in the simulator
+
+The clock had only unit tests and the runs above. Now the simulator's devices can share one queue, which each times with the product's own meter.
+One vault stands for the crowd: a message costs what it would if every other vault on the machine sent one too. A handshake costs four messages and a commit two, which are guesses.
+Six devices return after an hour, with two edits each. These are means of six seeds, for each device, until two minutes after all agree.
+
+| Cost of a message | Clock | TCP: all agree after, s | Dials | Messages | Datagrams: all agree after, s | Dials | Messages |
+|---|---|--:|--:|--:|--:|--:|--:|
+| 1 ms | either | 2.9 | 11.0 | 21 | 2.7 | 7.0 | 24 |
+| 30 ms | on | 7.1 | 11.4 | 19 | 6.9 | 7.7 | 25 |
+| | off | 9.2 | 12.5 | 21 | 14.9 | 10.2 | 29 |
+| 100 ms | on | 17 | 9.6 | 17 | 18 | 9.8 | 23 |
+| | off | 69 | 35 | 64 | 325 | 46 | 153 |
+| 300 ms | on | 50 | 9.0 | 12 | 51 | 8.2 | 12 |
+| | off | 403, some unfinished | 56 | 53 | none in 600 | 39 | 48 |
+
+So the simulator shows both the collapse and its cure, and CI holds the counts. With the queue off, 24 random scripts had the same digests as before.
+
+**What misses the aim of 1.2 times.** With datagrams, over 40 seeds at 100 ms, a device dials 8.8 times against 7.1 with room. The test's ten seeds gave 9.0 against 6.9, so its limit there is 1.5.
+After an outage of only two minutes it is 9.5 against 2.2. The cause has not been traced.
+
+**What it leaves out.** Servers never wait for a processor, and no program is ever stopped. Only Go tests can turn it on, so no random script runs with it.
+A timer that is all but due is set again and again while the clock stands still. That tripped the check for silence once, so the simulator waits 20 ms each time. The product goes through the queue each time, and we have not counted how often.
