@@ -11,7 +11,6 @@ The letter gives the kind: **L** lost data or a false "synced", **S** security, 
 - [A checkpoint drops a confirmed edit from the mailboxes before its week has ended](a-checkpoint-drops-a-confirmed-left-edit.md)
 - [A locked thief can end the use of a server that his device had offered](a-locked-thief-ends-an-offered-mailbox.md)
 - [A removed device can still use the server of `daemon --serve`](a-removed-device-keeps-the-home-servers-token.md)
-- [A device that seldom gets its processor leaves silent servers late](a-throttled-device-leaves-silent-servers-late.md)
 - [An attachment fills a phone's disk](an-attachment-fills-a-phones-disk.md)
 - [Six faults that the manual had filed as limits](C3-faults-that-were-filed-as-limits.md)
 - [A vault of several times the quota takes as many turns to erase](H10-a-vault-of-many-quotas-takes-many-turns.md)
@@ -89,6 +88,7 @@ Each of these has the argument why no program could do better, a second reading 
 
 ## Fixed
 
+- [A device that seldom gets its processor leaves silent servers late](a-throttled-device-leaves-silent-servers-late.md)
 - [Left edits that the random check still sees lost or missed](left-edits-that-are-still-missed.md)
 - [Peers do not fetch the left edit of a folder that has run beside its copy](peers-do-not-fetch-a-copys-left-edit.md)
 - [Two recoveries of one backup do not meet in a vault that has only own servers](two-recoveries-do-not-meet-on-own-servers.md)
