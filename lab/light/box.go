@@ -32,6 +32,8 @@ type box struct {
 	covers  uint32 // the most edits that another device's deposit here brings
 	looked  uint32 // how many this device held when it last read the deposits
 
+	recheckAt time.Duration // when it must show what a peer's receipt does
+
 	review, share bool // whether to write it is to be considered; receipts are to be left in it
 	pause         clock.Retry
 }
@@ -44,6 +46,7 @@ func (d *device) tendBoxes() {
 		if d.passed(&p.pause.At) {
 			p.review = true
 		}
+		d.recheckIfDue(p)
 		switch {
 		case !p.open:
 		case p.request != nil:
@@ -91,6 +94,9 @@ func (d *device) readBox(p *path) {
 		return ok && !p.answered && read.Backlog == spareBacklog
 	}
 	read := d.read()
+	if d.mayStepIn(p) {
+		read = d.readDeposits(p)
+	}
 	if !d.awaitsBacklog() {
 		read.Backlog, p.backlogBy = fullBacklog, d.clock.Now+d.patience()*2/5
 	} else if p.leased && !p.answered && !d.anyPath(wire.Mailbox, hedged) {
@@ -124,6 +130,9 @@ func (d *device) takeNotice(p *path, at wire.Position) {
 		d.crowd.blame(p.server, errNotice)
 		return
 	}
+	if d.depositAt != 0 {
+		p.looked = 0
+	}
 	if uint32(at.Counter) <= d.counters[peer] {
 		return
 	}
@@ -150,6 +159,9 @@ func (d *device) takeAnswer(p *path, reply *wire.CheckedIn) {
 	}
 	if checkIn, ok := p.request.(*wire.CheckIn); ok {
 		d.checkedIn(p, checkIn, reply.Limit != 0)
+	}
+	if p.sentAt >= d.receiptsAt {
+		p.recheckAt = 0
 	}
 	d.chosen = d.chosen && p.answered && p.failing == (err != nil)
 	p.request, p.answered, p.failing, p.review = nil, true, err != nil, true

@@ -20,7 +20,8 @@ type depositor struct {
 	depositAt, hushUntil, quietUntil time.Duration
 	// Receipts are passed on at shareAt. An edit that needs no deposit shows in one slot at traceAt.
 	shareAt, sharedAt, traceAt time.Duration
-	quietUpTo                  uint32 // the latest statement that is only word of what a muster brought
+	receiptsAt                 time.Duration // when a peer's last came
+	quietUpTo                  uint32        // the latest statement that is only word of what a muster brought
 	traces                     bool
 	ownNews                    bool // this device wrote the latest of what it holds
 }
@@ -147,16 +148,35 @@ func (d *device) takesQuietWord(p *path) bool {
 func (d *device) lookForDeposits() {
 	for _, i := range d.vault.mailboxes {
 		if p := &d.paths[i]; p.open && p.request == nil && p.looked < d.held.total() {
-			read := d.read()
-			for i := range read.Have {
-				if d.peers[i].presence == here {
-					read.Have[i].Counter = seededCounter
-				}
-			}
-			p.looked = d.held.total()
 			d.crowd.count(Reads)
-			d.ask(p, read)
+			d.ask(p, d.readDeposits(p))
 		}
+	}
+}
+
+// mayStepIn reports whether this device would deposit others' edits in a mailbox, unless it saw a deposit of them there.
+func (d *device) mayStepIn(p *path) bool {
+	return !d.ownNews && d.unsent == 0 && max(p.shows, p.covers) < d.held.total() && d.anyPeer(func(peer *peer) bool { return !isHere(peer) && d.owes(peer) })
+}
+
+// readDeposits returns a read that asks for the heads of all peers that are not behind.
+func (d *device) readDeposits(p *path) *wire.ReadBox {
+	read := d.read()
+	for i := range read.Have {
+		if i != int(d.index) && !d.owes(&d.peers[i]) {
+			read.Have[i].Counter = seededCounter
+		}
+	}
+	p.looked = d.held.total()
+	return read
+}
+
+// leaveStandby gives the device whose deposit is in the usual mailboxes time to fill the further ones too.
+func (d *device) leaveStandby() {
+	relieved := func(p *path) bool { return !p.standby && len(p.parts) == 0 && p.covers >= d.held.total() }
+	if !d.ownNews && d.unsent == 0 && d.anyPeer(isHere) && d.anyPeer(func(p *peer) bool { return isAway(p) && d.owes(p) }) && d.anyPath(wire.Mailbox, relieved) {
+		d.clock.Sooner(&d.depositAt, tuning.LiveFor+min(d.patience(), tuning.LiveFor))
+		d.due(d.depositAt)
 	}
 }
 
@@ -193,11 +213,22 @@ func (d *device) checkIn(p *path, deposits, word bool) {
 
 // recheck follows a peer's receipts. They show a check-in that woke nobody, which the mailboxes must now show too.
 func (d *device) recheck() {
+	d.receiptsAt = d.clock.Now
 	for _, i := range d.vault.mailboxes {
 		if p := &d.paths[i]; p.answered && !p.spare {
-			p.mustRead = true
-			d.clock.Sooner(&p.readAt, tuning.RecheckWait)
+			d.clock.Sooner(&p.recheckAt, tuning.RecheckWait)
 		}
+	}
+}
+
+// recheckIfDue reads a mailbox for that, unless a check-in that has been put off will do.
+func (d *device) recheckIfDue(p *path) {
+	if p.recheckAt != 0 && d.depositAt == 0 && d.quietUntil != 0 && d.anyPeer(isAway) {
+		p.recheckAt = max(p.recheckAt, d.quietUntil+tuning.RecheckWait)
+	}
+	if d.passed(&p.recheckAt) {
+		p.mustRead = true
+		d.clock.Sooner(&p.readAt, 0)
 	}
 }
 

@@ -162,6 +162,9 @@ func (d *device) startStandby() {
 	}
 	lacks := !d.allAnswered() && (d.anyPeer(isAway) || d.due(d.roundAt+tuning.HedgeAfter))
 	d.standingBy = (lacks || d.due(d.roundAt+tuning.RoundLimit)) && (!d.crowded() || d.due(d.lateAt+tuning.CalmAfter))
+	if d.standingBy {
+		d.leaveStandby()
+	}
 }
 
 // needsRelay reports whether a further relay goes on standby ahead of the mailboxes.
@@ -227,7 +230,10 @@ func (d *device) inTurn(choices []routes.Choice) []routes.Choice {
 	if d.ramp.Over() {
 		return choices
 	}
-	waits := func(c routes.Choice) bool { return !d.paths[c.Route].released && !d.paths[c.Route].open }
+	waits := func(c routes.Choice) bool {
+		p := &d.paths[c.Route]
+		return !p.released && (!p.open || p.Role == wire.Relay && !c.Spare && p.leased && !p.held && d.crowded())
+	}
 	slices.SortStableFunc(choices, func(a, b routes.Choice) int { return a.Rank - b.Rank })
 	turns := make([]ramp.Path, len(choices))
 	for i, c := range choices {
@@ -238,7 +244,9 @@ func (d *device) inTurn(choices []routes.Choice) []routes.Choice {
 		Now: d.clock.Now, Patience: d.patience(), Slow: d.slow(), Crowded: d.crowded(), Mustering: d.muster != nil,
 		Fetching: d.fetching(), Relayed: d.anyPath(wire.Relay, func(p *path) bool { return p.works() && !p.leased }),
 		Met: d.heard != 0, Unheard: !d.allAnswered(), Pressed: d.anyPeer(isAway), Missing: d.anyPeer(func(p *peer) bool { return p.presence != here }), Behind: d.behind(),
+		Spoilt: d.spoilt,
 	})
+	d.spoilt = false
 	for _, at := range d.ramp.Deadlines(d.patience()) {
 		d.due(at)
 	}
@@ -275,6 +283,7 @@ func (d *device) reviewHunt() {
 func (d *device) want(choices []routes.Choice) {
 	choices = d.withoutStandby(choices)
 	wants := make([]delivery.Want, 0, len(choices))
+	cutOff := !slices.ContainsFunc(d.paths, func(p path) bool { return !p.failing })
 	for i := range d.paths {
 		p := &d.paths[i]
 		at := slices.IndexFunc(choices, func(c routes.Choice) bool { return c.Route == i })
@@ -298,7 +307,7 @@ func (d *device) want(choices []routes.Choice) {
 			}
 		}
 		p.rank, p.standby = c.Rank, c.Standby
-		probes := p.spare && (p.failing || !p.held && (d.muster != nil || d.outruns(p)))
+		probes := p.spare && (p.failing || !p.held && (d.muster != nil || d.outruns(p))) || p.rank > 0 && p.failing && cutOff
 		p.held = !p.standby && (p.Role == wire.Relay && !probes || len(d.vault.relays) == 0)
 		want := delivery.Want{Path: p.Path}
 		if p.held {

@@ -27,7 +27,7 @@ func (dp *depositor) reviewUpkeep() {
 	}
 	if s.clock.Passed(dp.quietUntil) {
 		dp.quietUntil = 0
-		s.links.ReviewBoxes(0)
+		dp.resume()
 	}
 	if dp.upkeepAt == 0 {
 		return
@@ -35,7 +35,37 @@ func (dp *depositor) reviewUpkeep() {
 	ready := s.dials.standingBy && !s.links.Any(link.IsUnheard)
 	if ready || s.round.hurry || s.clock.Passed(dp.upkeepAt) || s.peers.Any(func(p *peer.Peer) bool { return p.Presence == peer.Away }) {
 		dp.upkeepAt, dp.upkeepBegan = 0, s.clock.Now
-		s.links.ReviewBoxes(0)
+		dp.resume()
+	}
+}
+
+// checksInSoon reports whether check-ins have been put off. Each is held against peers' receipts as a read is, so those need no read of their own.
+// Receipts that follow a fresh edit do not wait, since they may prove that a mailbox hides its deposit.
+func (dp *depositor) checksInSoon() bool {
+	return dp.upkeepAt != 0 || dp.depositAt == 0 && dp.hushed(dp.quietUntil)
+}
+
+// resume has the mailboxes considered for what was put off. Any read for a peer's receipt goes after that.
+func (dp *depositor) resume() {
+	s := dp.s
+	s.links.ReviewBoxes(0)
+	for _, l := range s.links.All {
+		if l.Box != nil && l.Box.RecheckAt != 0 {
+			l.Box.RecheckAt = s.clock.Now + tuning.RecheckWait
+		}
+	}
+}
+
+// leaveStandby follows the opening of the further mailboxes, which all of a vault's devices do at about the same time.
+// One that has left the usual ones to another's deposit gives that device time to fill these too.
+func (dp *depositor) leaveStandby() {
+	s := dp.s
+	relieved := func(l *link.Link) bool {
+		return l.Box != nil && !l.Standby && !l.Box.HasParts() &&
+			s.peers.Any(func(p *peer.Peer) bool { return s.absent(p) && s.peers.Owes(p) && l.Box.Covers(p.Known) })
+	}
+	if !s.round.hurry && !dp.ownNews && s.peers.Any(peer.IsHere) && s.links.Any(relieved) {
+		s.clock.Sooner(&dp.depositAt, tuning.LiveFor+min(s.links.Patience(), tuning.LiveFor))
 	}
 }
 

@@ -129,10 +129,13 @@ func (s *Scheduler) chooseHeld() {
 	}
 }
 
-// onlyProbes reports whether a spare relay is wanted only to show when an outage ends. A datagram does that, and
-// the usual relays then get the handshakes.
+// onlyProbes reports whether a relay is wanted only to show when an outage ends. A datagram does that, and the usual relays then get the handshakes.
+// While every server is down the first relay gets them all, since that is where peers will meet.
 func (s *Scheduler) onlyProbes(l *link.Link) bool {
-	return l.Spare && (l.Failing || !l.Held && (s.round.mustering != nil || s.outruns(l)))
+	if !l.Spare {
+		return l.Rank > 0 && l.Failing && s.dials.cutOff != 0 && !s.round.hurry
+	}
+	return l.Failing || !l.Held && (s.round.mustering != nil || s.outruns(l))
 }
 
 // worthHolding reports whether a mailbox that stands in for relays gets a connection. For a

@@ -80,7 +80,7 @@ func (dp *depositor) takeReceipt(p *peer.Peer, via *link.Link, r format.Receipt)
 func (dp *depositor) recheck(l *link.Link) {
 	s := dp.s
 	b := l.Box
-	if b.RecheckAt == 0 || !s.round.hurry && !s.clock.Passed(b.RecheckAt) {
+	if b.RecheckAt == 0 || !s.round.hurry && (!s.clock.Passed(b.RecheckAt) || dp.checksInSoon()) {
 		return
 	}
 	b.RecheckAt = 0

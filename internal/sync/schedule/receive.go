@@ -96,7 +96,9 @@ func (s *Scheduler) read(m peer.Delivery) *peer.Peer {
 	for _, r := range m.Receipts {
 		s.boxes.takeReceipt(p, m.Link, r)
 	}
-	if m.Progress {
+	if m.Progress && m.Muster != format.NoMuster { // A device that musters writes to no mailbox.
+		s.downloads.ProgressedLive(p)
+	} else if m.Progress {
 		s.downloads.Progressed(p)
 	}
 	return p

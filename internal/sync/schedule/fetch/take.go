@@ -247,10 +247,14 @@ func (dn *Downloader) KeepArrivals() {
 
 // Progressed notes that something new has come from a peer.
 func (dn *Downloader) Progressed(p *peer.Peer) {
+	if dn.ProgressedLive(p); p.Presence != peer.Here {
+		dn.peers.WaitsForNews(p)
+	}
+}
+
+// ProgressedLive is Progressed for a letter that shows its sender to be here. That peer needs no word by mailbox.
+func (dn *Downloader) ProgressedLive(p *peer.Peer) {
 	dn.RetrySources()
 	dn.noteFed(link.PageLane)
 	dn.reviewDue, p.OwedAck = true, true
-	if p.Presence != peer.Here {
-		dn.peers.WaitsForNews(p)
-	}
 }
