@@ -121,9 +121,10 @@ func (d *device) review(p *path) {
 		d.lookForDeposits()
 		return
 	}
-	word := d.hushUntil == 0 && d.anyPeer(func(peer *peer) bool { return isAway(peer) && peer.waitsFor > p.wrote })
-	quiet := word && !d.anyPeer(func(peer *peer) bool { return isAway(peer) && peer.waitsFor > d.quietUpTo })
-	hushed := d.quietUntil != 0 && d.anyPeer(isAway)
+	pressed := d.anyPeer(func(peer *peer) bool { return isAway(peer) && peer.awake && peer.waitsFor != 0 })
+	word := (d.hushUntil == 0 || pressed) && d.anyPeer(func(peer *peer) bool { return isAway(peer) && peer.waitsFor > p.wrote })
+	quiet := word && !pressed && !d.anyPeer(func(peer *peer) bool { return isAway(peer) && peer.waitsFor > d.quietUpTo })
+	hushed := d.quietUntil != 0 && !pressed && d.anyPeer(isAway)
 	word = word && (!quiet || !hushed && d.takesQuietWord(p))
 	trace := d.traces && !p.spare && p.works()
 	if d.traces = d.traces && !trace; trace && !d.anyPeer(d.owes) {

@@ -56,6 +56,7 @@ type peer struct {
 type contact struct {
 	presence presence
 	answered bool
+	awake    bool          // a notice has told of its check-in
 	askedAt  time.Duration // since when its answer is awaited
 	// It is to be greeted at recallAt, on the path where it has called, unless it has been heard by then.
 	recallAt time.Duration

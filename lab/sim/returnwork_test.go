@@ -28,9 +28,9 @@ func TestWhatAReturnSends(t *testing.T) {
 	t.Parallel()
 	const crowded = "link all 40ms\ncpu all 30ms\nonline all\nwithin 30s expect all agree\n"
 	for _, c := range []returnCase{
-		{"six in a crowd", sixApart, crowded + untilQuiet, 6, []limit{{"messages", 26}, {reads, 8.3}, {checkIns, 6.2}}},
-		{"three find a sleeper's edit", twoAsleep + "wait 2h", "online A,B,C\n" + untilQuiet, 3, []limit{{"messages", 40}, {reads, 8.3}, {checkIns, 6.2}, {notifying, 0.2}}},
-		{"one of them brings an edit", twoAsleep + "set A shop two\nwait 2h", "online A,B,C\n" + untilQuiet, 3, []limit{{"messages", 47.5}, {reads, 11.5}, {checkIns, 7.7}, {notifying, 2.6}}},
+		{"six in a crowd", sixApart, crowded + untilQuiet, 6, []limit{{"messages", 28}, {reads, 8.4}, {checkIns, 6.2}}},
+		{"three find a sleeper's edit", twoAsleep + "wait 2h", "online A,B,C\n" + untilQuiet, 3, []limit{{"messages", 41}, {reads, 8.8}, {checkIns, 6.4}, {notifying, 0.5}}},
+		{"one of them brings an edit", twoAsleep + "set A shop two\nwait 2h", "online A,B,C\n" + untilQuiet, 3, []limit{{"messages", 47.5}, {reads, 11.5}, {checkIns, 7.7}, {notifying, 2.8}}},
 	} {
 		t.Run(c.name, c.holdToLimits)
 	}

@@ -89,7 +89,15 @@ func (dp *depositor) ownTurn(within time.Duration) time.Duration {
 func (dp *depositor) hushed(until time.Duration) bool {
 	s := dp.s
 	return until > s.clock.Now && !s.round.hurry && !s.links.Leaving && s.peers.Any(s.absent) &&
-		!s.peers.Any(func(p *peer.Peer) bool { return s.absent(p) && (s.peers.MustFetchFrom(p) || p.Known.Stated.Restored) })
+		!s.peers.Any(func(p *peer.Peer) bool { return s.absent(p) && dp.cannotWait(p) })
+}
+
+// cannotWait reports whether a peer that is away needs word at once. One that has signed a statement since about the end
+// of the outage is not asleep, and a mailbox may be its only path.
+func (dp *depositor) cannotWait(p *peer.Peer) bool {
+	s := dp.s
+	awake := p.Known.WaitsFor != 0 && s.replica.Since(p.Known.Stated.Time) < s.clock.Now-s.round.roundAt+tuning.CrowdFor
+	return awake || s.peers.MustFetchFrom(p) || p.Known.Stated.Restored
 }
 
 // waitsQuietly reports whether a peer waits only to hear what this device has had since an outage. It is away, and reads every mailbox
@@ -97,7 +105,7 @@ func (dp *depositor) hushed(until time.Duration) bool {
 func (dp *depositor) waitsQuietly(p *peer.Peer) bool {
 	s := dp.s
 	return s.absent(p) && p.Known.WaitsFor <= dp.quietUpTo && !s.round.hurry && !s.links.Leaving &&
-		!s.peers.MustFetchFrom(p) && !p.Known.Stated.Restored && p.Known.Stated.Roster == s.replica.Roster().Digest
+		!dp.cannotWait(p) && p.Known.Stated.Roster == s.replica.Roster().Digest
 }
 
 // takesQuietWord reports whether a mailbox is among the first that work.
