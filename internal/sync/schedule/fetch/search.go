@@ -19,9 +19,10 @@ import (
 // lateness does not change. The first path to deliver gets the lane. See journal/paths-are-judged-by-delivery.md.
 
 const (
-	// A search begins once a lane has had nothing for searchAfter. Where answers may only be late, it has searchLateAfter.
+	// A search begins once a lane has had nothing for searchAfter. Without proof that answers are lost, it has searchLateAfter.
 	searchAfter, searchLateAfter = 2 * time.Second, 8 * time.Second
 	// probeGap parts two probes. With eleven servers, a search is then over in a few seconds.
+	// Without that proof, each probe has the time that it would take on the slowest link.
 	probeGap = 250 * time.Millisecond
 	// starveAfter is how long the open paths then have, before further servers are opened.
 	starveAfter = 3 * time.Second
@@ -36,6 +37,8 @@ type search struct {
 	starved  bool          // every open path has had its turn
 	idle     bool          // a peer has said `busy` in vain, so later probes say `idle`
 	wonAt    time.Duration // when a probe was last delivered
+	lost     bool          // there is proof that no queue holds the answer
+	raced    bool          // a peer has been greeted, to get that proof
 	// A pass asks each path once. The present one began at passAt, and once it has asked all, it lasts until passEnds.
 	passAt, passEnds time.Duration
 	passes           int
@@ -56,6 +59,7 @@ func (dn *Downloader) noteDenied(kind int) {
 	// An attachment is listed before it is uploaded, but in one mailbox at a time.
 	if kind == link.PageLane || len(s.deniedBy) > 1 {
 		dn.noteDry(kind, l.Spans[0].At)
+		s.lost = s.lost || dn.clock.Within(l.Spans[0].At, dn.promptWithin())
 	}
 }
 
@@ -75,13 +79,24 @@ func (dn *Downloader) slow() bool {
 	return dn.links.Narrow() && dn.links.Full() || dn.peers.Any(func(p *peer.Peer) bool { return p.FullUntil > dn.clock.Now })
 }
 
-// searchAt returns when a lane's probes begin. An answer is lost, and not late, if its peer has answered something sent well after the request.
+// noteLoss looks for proof that what a lane waits for is lost, and not late: a peer has promptly echoed a statement
+// that was made after the request. That echo would have waited in any queue, on either link or for either processor.
+func (dn *Downloader) noteLoss(kind int) {
+	s := &dn.searches[kind]
+	s.lost = s.lost || dn.peers.Any(func(p *peer.Peer) bool {
+		statedAt := dn.clock.Now - dn.replica.Since(p.Known.Heard)
+		return dn.hasMore(p, kind) && statedAt > s.since && p.EchoedAt-statedAt < dn.promptWithin() && p.EchoedAt > s.since
+	})
+}
+
+func (dn *Downloader) promptWithin() time.Duration {
+	return gauge.LateAfter/2 + dn.links.Own.PeerDistance()
+}
+
+// searchAt returns when a lane's probes begin.
 func (dn *Downloader) searchAt(kind int) time.Duration {
 	s := &dn.searches[kind]
-	overtaken := dn.peers.Any(func(p *peer.Peer) bool {
-		return dn.hasMore(p, kind) && dn.clock.Now-dn.replica.Since(p.Known.Heard) > s.since+tuning.LiveFor
-	})
-	if dn.slow() || dn.links.Narrow() || dn.links.Crowded() && s.deniedBy == nil && !overtaken {
+	if !s.lost {
 		return s.since + searchLateAfter
 	}
 	return s.since + max(searchAfter, 4*dn.links.Own.PeerDistance())
@@ -94,7 +109,7 @@ func (dn *Downloader) SearchDeadlines(kind int) []time.Duration {
 		return nil
 	}
 	from := dn.searchAt(kind)
-	return []time.Duration{from, from + starveAfter, s.nextAt, s.passEnds}
+	return []time.Duration{s.since + searchAfter, from, from + starveAfter, s.nextAt, s.passEnds}
 }
 
 // searchPaths sends the probes that are due. A timer that runs late sends several, so that the search ends in time.
@@ -108,6 +123,11 @@ func (dn *Downloader) searchPaths(kind int) {
 	}
 	if dn.links.Narrow() && dn.links.Full() {
 		s.since = dn.clock.Now // Something is coming, and a probe would only queue behind it.
+	}
+	dn.noteLoss(kind)
+	if l := &dn.lanes[kind]; !s.lost && !s.raced && l.source != nil && !dn.clock.Within(s.since, searchAfter) {
+		s.raced = true
+		dn.racePaths(l)
 	}
 	ways := dn.ways(kind)
 	// A short visit does not outlast the wait, and has to tell the author now.
@@ -128,14 +148,14 @@ func (dn *Downloader) searchPaths(kind int) {
 	}
 	for _, due := range []func(*peer.Source) bool{unasked, untried} {
 		for _, src := range ways {
-			if !due(src) {
+			if !due(src) || src == dn.lanes[kind].source {
 				continue
 			}
 			if s.nextAt > dn.clock.Now {
 				return
 			}
 			dn.probe(src, kind)
-			if s.nextAt += probeGap; dn.links.Narrow() {
+			if s.nextAt += probeGap; !s.lost {
 				s.nextAt = dn.clock.Now + gauge.SlowestTime(scoutSize)
 			}
 		}
@@ -239,5 +259,5 @@ func (dn *Downloader) takeProbedPiece(src *peer.Source, kind int, piece *format.
 // The refusal would have waited in that queue.
 func (dn *Downloader) refusedInVain(kind int, askedAt time.Duration) bool {
 	s := &dn.searches[kind]
-	return (s.since != 0 || dn.clock.Within(s.wonAt, tuning.LiveFor)) && dn.clock.Within(askedAt, gauge.LateAfter/2+dn.links.Own.PeerDistance()) && !dn.slow()
+	return (s.since != 0 || dn.clock.Within(s.wonAt, tuning.LiveFor)) && dn.clock.Within(askedAt, dn.promptWithin()) && !dn.slow()
 }

@@ -135,7 +135,7 @@ func (dn *Downloader) addPiece(src *peer.Source, kind int, item format.Item, off
 		return false
 	}
 	dn.clock.Sooner(&dn.KeepAt, tuning.KeepWithin)
-	if len(data) >= scoutSize || dn.slow() {
+	if len(data) >= scoutSize || !dn.searches[kind].lost || dn.slow() {
 		dn.noteFed(kind)
 	}
 	if end == int(item.Size) {
