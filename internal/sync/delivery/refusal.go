@@ -30,6 +30,7 @@ type renewal struct {
 }
 
 // takeRefusal follows word that a flight's ticket is of no use. If a mailbox's last dial has just failed, the next still waits its time.
+// A gateway could forge word of a crowd for ever, so only a dial can be put off on its lines.
 func (c *Client) takeRefusal(l *line, crowded bool) {
 	if l.flight.answered {
 		return
@@ -37,7 +38,7 @@ func (c *Client) takeRefusal(l *line, crowded bool) {
 	if l.since == 0 && l.dead && l.Path.Role == wire.Mailbox {
 		l.since = c.now
 	}
-	if l.refused = l.refused || l.since != 0; crowded && l.conn == none && l.renewAt == 0 && c.ticketCanWait(l) {
+	if l.refused = l.refused || l.since != 0; crowded && !l.indirect && l.conn == none && l.renewAt == 0 && c.ticketCanWait(l) {
 		c.putOff(l)
 	}
 }

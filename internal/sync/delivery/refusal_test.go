@@ -115,3 +115,14 @@ func TestADeviceWhoseFirstDialsFailedStillPressesForItsFirstTicket(t *testing.T)
 	r.noTCP = false
 	r.current(redialGap + time.Second)
 }
+
+func TestAGatewayCannotPutADialForATicketOff(t *testing.T) {
+	for _, indirect := range []bool{false, true} {
+		r, s := awake(t)
+		l := r.line(s.path)
+		l.indirect, l.flight, l.since = indirect, new(flight), r.now
+		if r.takeRefusal(l, true); r.needsConnection(l) != indirect {
+			t.Errorf("through a gateway: %v; dialled: %v", indirect, !indirect)
+		}
+	}
+}
