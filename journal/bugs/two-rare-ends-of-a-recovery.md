@@ -28,4 +28,6 @@ A value that was put in the given-up edit was held, and applied once a removed d
 
 **What failed.** [Letting one peer's answer end the wait](../../lab/trials/one-answer-ends-a-restore.patch) passes this script in 10 seeds of 10. But `paired-after-mailboxes-showed-no-restore` then fails 3 of 3: a device stops counting as restored without an edit that another peer has. It does not mend [the peer that stays local-only](a-restored-devices-wait-keeps-its-peer-local-only.md) either. So the wait stays.
 
-**Test.** `known/restored-device-awaits-keys-that-are-suspended`, expected to fail. It does in 10 seeds of 10.
+**Fixed** in what the alarm says. The wait is right, but its remedy was not: it had the owner remove the peer that had answered too. It now names only those that have not, by the same function that ends the wait.
+
+**Test.** The scenario `restored-device-awaits-keys-that-are-suspended`, which failed in 10 seeds of 10.

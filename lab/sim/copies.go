@@ -21,7 +21,7 @@ func (w *world) removeAwaited() (acted bool) {
 		if !w.awaitsOnlyGone(d) {
 			continue
 		}
-		for _, p := range d.Core.Replica.Rollback.Sources() {
+		for _, p := range d.Core.Replica.AwaitedSources() {
 			acted = d.command(func(c *core.Core) error { return c.Remove(p.ID) }) == nil || acted
 		}
 	}
@@ -65,7 +65,7 @@ func (w *world) foldersOf(id format.DeviceID) []*device {
 
 // awaitsOnlyGone reports whether a device is restored, and all the peers that it says it waits for are gone.
 func (w *world) awaitsOnlyGone(d *device) bool {
-	return d.Core.Replica.IsRestored() && !slices.ContainsFunc(d.Core.Replica.Rollback.Sources(), func(p *replica.Peer) bool { return len(w.foldersOf(p.ID)) > 0 })
+	return d.Core.Replica.IsRestored() && !slices.ContainsFunc(d.Core.Replica.AwaitedSources(), func(p *replica.Peer) bool { return len(w.foldersOf(p.ID)) > 0 })
 }
 
 // awaitsGoneCopy reports whether a device warns of a peer's copies, and one of those is no more.

@@ -31,7 +31,7 @@ func describeCopies(out *Finding, f findings.Finding, c *core.Core) {
 // awaitedSources names the devices that can refill this restored one, and how to give them up.
 func awaitedSources(c *core.Core) string {
 	var names, ids []string
-	for _, p := range c.Replica.Rollback.Sources() {
+	for _, p := range c.Replica.AwaitedSources() {
 		names, ids = append(names, strconv.Quote(naming.NameOrID(c, p.ID))), append(ids, p.ID.String()[:naming.ShortID])
 	}
 	if names == nil {
