@@ -22,7 +22,9 @@ The sign is unsigned. A thief can make it only where he can already raise the do
 
 A device that is recovered from a backup asks after the backup's writer, in strangers' slots only (seed 22287). There such word is most likely another recovery's.
 
-**Tests.** `a-second-recovery-leaves-nothing-where-the-first-has-swept`, `a-removed-devices-copy-leaves-an-edit-after-the-sweep`, `a-removed-devices-newcomer-leaves-an-edit-after-the-sweep`.
+A roll that crosses a pairing suspends the newcomer, and leaves no such word. There the sign is that its sponsor has since written for others only.
+
+**Tests.** `a-suspended-newcomer-calls-nothing-left`, `a-second-recovery-leaves-nothing-where-the-first-has-swept`, `a-removed-devices-copy-leaves-an-edit-after-the-sweep`, `a-removed-devices-newcomer-leaves-an-edit-after-the-sweep`.
 
 **Cost.** Up to four requests of one byte, for each head that is for others, while some peer has not heard of this device. `left` gains the key `may_be_out`.
 
@@ -34,7 +36,9 @@ A device that is recovered from a backup asks after the backup's writer, in stra
 
 **Fix.** A device that sweeps a box at home leaves word too, if the remover's slot there is older than its news. That is decided once, at its first write.
 
-**Test.** `whoever-sweeps-leaves-word-of-the-removal`. **Cost:** about 400 bytes for each mailbox at home, on each device that hears of a removal before the remover has written there.
+The first version closed a swept mailbox as soon as it was read, before the word had gone. The check's new event `still-in-use` found that, and the suspended newcomer above, in 800 seeds.
+
+**Tests.** `whoever-sweeps-leaves-word-of-the-removal`, `a-sweep-leaves-word-on-an-ended-offer`. **Cost:** about 400 bytes for each mailbox at home, on each device that hears of a removal before the remover has written there.
 
 ## Between the reading and the word
 

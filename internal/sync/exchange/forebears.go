@@ -5,6 +5,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/peering"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
@@ -48,6 +49,9 @@ func (b *Mailbox) AskAfterForebears(head Head) (requests []*wire.FetchRange) {
 	if known || !r.Self().Paired() || head.Sender != nil && (!head.Sender.Paired() || head.Sender.ID == r.ID()) {
 		return nil
 	}
+	if b.hasDropped(head) {
+		b.memory().NoteWordToForebear(head.Slot)
+	}
 	forebears := b.x.forebears()
 	if head.Sender == nil {
 		forebears = append(forebears, b.x.backupsWriter()...)
@@ -59,6 +63,19 @@ func (b *Mailbox) AskAfterForebears(head Head) (requests []*wire.FetchRange) {
 	}
 	b.askedAfter = append(b.askedAfter, requests...)
 	return requests
+}
+
+// hasDropped reports whether a peer that knew this device has since written for others only, and has not been restored.
+// That is as good as such word: a roll that has crossed this device's pairing suspends it, and removes nobody.
+func (b *Mailbox) hasDropped(head Head) bool {
+	if head.Sender == nil {
+		return false
+	}
+	p, written := b.x.Peer(head.Sender.ID), b.memory().Receipt.Find(head.Slot).Counter
+	if p == nil || p.Stated.Row(b.x.replica.ID()) == nil || len(p.Copies) > 0 || head.Earlier != nil {
+		return false
+	}
+	return written > p.Stated.Counter+b.offset(p.ID) && !peering.HasLeapt(p.Stated.Counter, written-b.offset(p.ID))
 }
 
 // TakeWordToForebear reports whether a range answers AskAfterForebears, and notes it.

@@ -49,6 +49,9 @@ func (m *Map) Spent() []wire.Name {
 	})
 }
 
+// HasSearches reports whether the map has sites for such slots.
+func (m *Map) HasSearches() bool { return len(m.searches) > 0 }
+
 // ongoing leaves out the searches that have ended since the map was drawn.
 func (m *Map) ongoing() []search {
 	if len(m.searches) == 0 {
@@ -169,6 +172,7 @@ func (m *Map) chooseSearches(want []Choice, c Conditions) []Choice {
 
 // chooseStragglers goes on trying the mailboxes at home that a sweep has done without. A device that is new, or has been put back,
 // cannot tell that the others have lost data, and so one of those may have the last copy. No sync waits for them.
+// One that has been read stays open until word of the removal lies there.
 func (m *Map) chooseStragglers(want []Choice, a *servers.Abandoned, s Site, c Conditions) []Choice {
 	if !a.Lost || a.GivenUp || s.Secret != m.replica.Places.HomeSecret() {
 		return want
@@ -178,7 +182,7 @@ func (m *Map) chooseStragglers(want []Choice, a *servers.Abandoned, s Site, c Co
 	for rank, route := range s.six {
 		if lastResort {
 			want = withChoice(want, Choice{Route: route, Rank: rank})
-		} else if !a.IsRead(m.Routes[route].Channel) && (rank < mailboxCount || c.Asked) {
+		} else if c.Health[route].OwesWord || !a.IsRead(m.Routes[route].Channel) && (rank < mailboxCount || c.Asked) {
 			want = withChoice(want, Choice{Route: route, Rank: rank, Spare: true})
 		}
 	}
