@@ -20,18 +20,19 @@ import (
 )
 
 var (
-	modelLoad   = flag.Float64("load", 0, "run the model of an overloaded mailbox at this load")
-	modelLength = flag.Duration("for", 90*time.Second, "how long the model runs after the first return")
-	modelSeed   = flag.Int("seed", 1, "of the model's vaults")
-	modelVaults = flag.Int("vaults", 1000, "how many stand for the storm's two million")
-	modelNoUDP  = flag.Float64("no-udp", 0.3, "the part of the model's devices that use gateways")
+	modelLoad     = flag.Float64("load", 0, "run the model of an overloaded mailbox at this load")
+	modelLength   = flag.Duration("for", 90*time.Second, "how long the model runs after the first return")
+	modelSeed     = flag.Int("seed", 1, "of the model's vaults")
+	modelVaults   = flag.Int("vaults", 1000, "how many stand for the storm's two million")
+	modelStanding = flag.Float64("standing", 1, "the part of the standing vaults that the model has")
+	modelNoUDP    = flag.Float64("no-udp", 0.3, "the part of the model's devices that use gateways")
 )
 
 // overload is the sudden storm at one mailbox, which stands for the 27 that live. Its five relays are never short of time.
 type overload struct {
-	load, noUDP  float64
-	vaults, seed int
-	length       time.Duration
+	load, standing, noUDP float64
+	vaults, seed          int
+	length                time.Duration
 }
 
 // outcome is what the devices counted, and the hundredths of each OfferedSpan for which the core worked.
@@ -45,9 +46,9 @@ const modelRelays = 5
 func (o overload) fleet(t *testing.T) *Fleet {
 	t.Helper()
 	w, err := workload.Parse(fmt.Appendf(nil, `{"seed": %d, "duration": "1h", "vaults": 1, "relays": %d, "mailboxes": 2, "no_udp": %v,
-		"light": {"vaults": %d, "standing_vaults": %d, "standing_online": 0.368},
+		"light": {"vaults": %d, "standing_vaults": %.0f, "standing_online": 0.368},
 		"devices_per_vault": {"2": 20, "5": 60, "8": 20}, "record_bytes": {"median": 500, "max": 2000}, "presence": {"always_on": 1},
-		"storm": {"for": "10ms", "over": "10s", "with_edit": 0.1}}`, o.seed, modelRelays, o.noUDP, o.vaults*75/1000, o.vaults*925/1000))
+		"storm": {"for": "10ms", "over": "10s", "with_edit": 0.1}}`, o.seed, modelRelays, o.noUDP, o.vaults*75/1000, 0.925*o.standing*float64(o.vaults)))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -151,7 +152,7 @@ func (o outcome) String() string {
 // Before devices spared crowded mailboxes, the idle ones sent four times the usual here, and the overload never ended.
 func TestAnOverloadEndsAndIdleDevicesAddLittleToIt(t *testing.T) {
 	t.Parallel()
-	got := overload{load: 2, noUDP: 0.3, vaults: 300, seed: 1, length: 75 * time.Second}.run(t)
+	got := overload{load: 2, standing: 1, noUDP: 0.3, vaults: 300, seed: 1, length: 75 * time.Second}.run(t)
 	if t.Log(got); got.idleLoad() > 2 || got.ends() > time.Minute+OfferedSpan || got.Counts[Behind]+got.Counts[Wrong] > 0 {
 		t.Fail()
 	}
@@ -161,5 +162,5 @@ func TestModelOfAnOverload(t *testing.T) {
 	if *modelLoad == 0 {
 		t.Skip("it needs -load")
 	}
-	t.Log(overload{load: *modelLoad, noUDP: *modelNoUDP, vaults: *modelVaults, seed: *modelSeed, length: *modelLength}.run(t))
+	t.Log(overload{load: *modelLoad, standing: *modelStanding, noUDP: *modelNoUDP, vaults: *modelVaults, seed: *modelSeed, length: *modelLength}.run(t))
 }
