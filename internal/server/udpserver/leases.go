@@ -16,6 +16,8 @@ const (
 	sweepEvery, sweepParts = time.Second, 64
 	// maxRepeats bounds each queue of repeats. Past it, a lost notice waits for the next ask.
 	maxRepeats = 1 << 17
+	// longestGrace bounds what an overload adds to the life of a lease.
+	longestGrace = 10 * time.Minute
 )
 
 // repeatAfter is the waits between the copies of a notice that no ask has confirmed.
@@ -33,7 +35,21 @@ type repeat struct {
 func (s *Server) keyOf(l *lease) datagram.Key { return s.leaseKeys.Derive("lease", l.serial) }
 
 func (s *Server) live(l *lease) bool {
-	return l != nil && l.serial != 0 && s.now-l.heard < datagram.LeaseLife && !l.counters.Spent()
+	return l != nil && l.serial != 0 && s.now-l.heard < datagram.LeaseLife+s.grace && !l.counters.Spent()
+}
+
+// reviewGrace keeps leases from ageing while the server is behind. The server has itself dropped their asks,
+// and each new lease would cost it a request and a read. See journal/idle-devices-in-a-crowd.md.
+func (s *Server) reviewGrace() {
+	if s.now-s.gracedAt < sweepEvery {
+		return
+	}
+	if s.config.Behind != nil && s.config.Behind() {
+		s.grace, s.behindAt = min(s.grace+sweepEvery, longestGrace), s.now
+	} else if s.now-s.behindAt >= datagram.LeaseLife {
+		s.grace = 0
+	}
+	s.gracedAt = s.now
 }
 
 // grant gives a device a lease with a new key, in place of any that it had, or returns nil if there is no room.

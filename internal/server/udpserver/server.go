@@ -77,6 +77,8 @@ type Server struct {
 	rates   rates
 	repeats [len(repeatAfter)][]repeat
 	sweepAt time.Duration
+	// grace is added to the life of every lease. It was last reviewed at gracedAt, and last grew at behindAt.
+	grace, gracedAt, behindAt time.Duration
 
 	previewed uint16 // means nothing, but keeps the compiler from leaving out what Preview reads
 
@@ -102,7 +104,10 @@ func (s *Server) random() uint64 {
 	return binary.BigEndian.Uint64(s.buf[:])
 }
 
-func (s *Server) setClock(now time.Time) { s.now = max(s.now, now.Sub(s.started)) }
+func (s *Server) setClock(now time.Time) {
+	s.now = max(s.now, now.Sub(s.started))
+	s.reviewGrace()
+}
 
 // SetKeys gives the keys that open tickets. Today's seals.
 func (s *Server) SetKeys(keys map[datagram.Day]datagram.Key, today datagram.Day) {
