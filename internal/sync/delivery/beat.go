@@ -43,7 +43,7 @@ func (c *Client) beat() {
 	c.spread()
 	c.dialBackups()
 	for _, l := range c.lines {
-		if l.lease != nil && c.now-l.heardAt > freshFor {
+		if l.lease != nil && c.now-l.freshAt > freshFor {
 			l.askBy(c.now + gather) // Its own token may be about to come.
 			l.summoned = l.summoned || !c.valid(l.pass)
 		}

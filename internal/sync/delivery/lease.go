@@ -17,10 +17,11 @@ type watch struct {
 	news        bool  // the server has told of something that no answer has shown yet
 	resets      uint8 // how many leases in a row were gone at their first regular ask
 
-	heardAt        time.Duration
-	askAt          time.Duration // when the next ask is due, if before the beat
-	askedAt, askIn time.Duration // when the one that is unanswered was sent, and how long it has
-	token          *wire.Packet  // which it carried
+	// The last answer came at heardAt. It may have been slow, and shows only that there was no news at freshAt.
+	heardAt, freshAt time.Duration
+	askAt            time.Duration // when the next ask is due, if before the beat
+	askedAt, askIn   time.Duration // when the one that is unanswered was sent, and how long it has
+	token            *wire.Packet  // which it carried
 }
 
 func (w *watch) askBy(at time.Duration) {
@@ -35,7 +36,7 @@ func (c *Client) tendLease(l *line) {
 		return
 	}
 	if l.askedAt != 0 && c.due(c.afterQueue(l.askedAt)+l.askIn) {
-		if c.letsAskGo(l) {
+		if c.sparesRepeat(l) {
 			return
 		}
 		if c.timedOut(l); l.timeouts > 1 && !c.keepsAsking(l) {

@@ -42,6 +42,7 @@ type silence struct {
 	redialAt time.Duration // before which none is, because the last failed
 	timeouts uint8
 	overdue  bool // it is time for that dial
+	scouts   bool // it is tried for all the mailboxes that are late
 	dead     bool // one has failed already
 	// There is a sign, which anyone could forge, that waiting is of no use. With unreachable it came from the network.
 	refused, unreachable bool
@@ -208,7 +209,7 @@ func (c *Client) await(l *line) {
 
 // heard follows a server's answer to all that was awaited.
 func (c *Client) heard(l *line) {
-	l.silence, l.heardAt = silence{}, c.now
+	l.silence, l.heardAt, l.freshAt = silence{}, c.now, cmp.Or(l.since, c.now)
 	c.noteAnswer(l)
 }
 

@@ -81,38 +81,44 @@ func (c *Client) thrifty(l *line) bool {
 // thriftEnds is when a mailbox that has stayed silent gets a dial all the same, so that no others can keep a device from it for good.
 func (l *line) thriftEnds() time.Duration { return max(l.knownAt(), l.dialledAt) + longestThrift }
 
-// letsAskGo gives up an ask that has had its time, if the next beat's will do.
-func (c *Client) letsAskGo(l *line) bool {
+// sparesRepeat reports whether an ask that has had its time is not sent again now. The next beat's will do, once a scout has found the crowd real.
+func (c *Client) sparesRepeat(l *line) bool {
 	if l.flight != nil || l.request != nil || !c.thrifty(l) {
 		return false
 	}
-	if c.noteLate(l); c.needsScout() { // Its dial ends with the ask, since the system would repeat its SYN.
-		c.scoutedAt, l.overdue, l.askIn = c.now, true, l.askIn+3*l.patience()
-		c.due(l.askedAt + l.askIn)
-		return true
+	if c.now-c.scoutedAt >= overloadFor && !slices.ContainsFunc(c.lines, c.overloaded) {
+		return c.scout(l)
 	}
+	c.noteLate(l)
 	l.askBy(l.since + askEvery) // A beat may have passed during the silence.
 	l.silence, l.askedAt, l.token = silence{}, 0, nil
 	c.due(l.askAt)
 	return true
 }
 
-// needsScout reports whether one of the late mailboxes is to be dialled for all. A crowded one turns that dial away.
-func (c *Client) needsScout() bool {
-	return c.now-c.scoutedAt >= overloadFor && !slices.ContainsFunc(c.lines, c.overloaded)
+// scout has one late mailbox at a time asked again, while the others wait, until one stays silent. If no mailbox at all has answered,
+// a firewall may be the cause, so that one is dialled too. A crowded one turns the dial away. It reports whether the line's ask is held back.
+func (c *Client) scout(l *line) (held bool) {
+	if slices.ContainsFunc(c.lines, func(o *line) bool { return o != l && o.scouts && o.lease != nil && o.askedAt != 0 }) {
+		return true
+	}
+	answered := func(o *line) bool { return o.Path.Role == wire.Mailbox && o.heardAt >= l.since }
+	switch l.scouts = true; {
+	case l.timeouts == 0:
+		return false
+	case !l.overdue && !slices.ContainsFunc(c.lines, answered):
+		l.overdue, l.askIn = true, c.now-l.askedAt+3*l.patience()
+		c.due(l.askedAt + l.askIn)
+	default: // Any dial is given up, since the system would repeat its SYN.
+		c.scoutedAt, c.wakeAt = c.now, c.now
+	}
+	return true
 }
 
-// refuteCrowd follows a mailbox's handshake. If that stood in for datagrams, the network loses them, and the asks that were let go count again.
-func (c *Client) refuteCrowd(by *line) {
-	if !by.overdue || !by.canWait || by.Path.Role != wire.Mailbox {
-		return
-	}
-	c.refutedAt = c.now
-	for _, l := range c.lines {
-		if l != by && l.lease != nil && l.since == 0 && l.lateAt > l.heardAt {
-			l.since = l.lateAt
-			l.askBy(c.now)
-		}
+// refuteCrowd follows a handshake. If a mailbox took one that stood in for datagrams, it is the network that loses those.
+func (c *Client) refuteCrowd(l *line) {
+	if l.overdue && l.canWait && l.Path.Role == wire.Mailbox {
+		c.refutedAt = c.now
 	}
 }
 

@@ -69,8 +69,9 @@ func TestACrowdDoesNotHideThatDatagramsHaveStopped(t *testing.T) {
 	}
 }
 
-func TestPortsThatCloseTogetherAreNotTakenForACrowd(t *testing.T) {
-	for closed := 2; closed <= 6; closed++ {
+// From three to five look like a crowd, until their leases would have ended.
+func TestPortsThatCloseTogetherAreFound(t *testing.T) {
+	for closed, limit := range map[int]time.Duration{2: promise, 4: datagram.LeaseLife + promise, 6: promise} {
 		for idle := time.Duration(0); idle < askEvery; idle += time.Second {
 			r, mailboxes, _ := watching(t, 0)
 			r.pass(idle)
@@ -78,9 +79,20 @@ func TestPortsThatCloseTogetherAreNotTakenForACrowd(t *testing.T) {
 				s.deaf = true
 				s.counter++
 			}
-			r.current(promise)
+			r.current(limit)
 		}
 	}
+}
+
+func TestAsksThatAreLostTogetherByChanceAreRepeated(t *testing.T) {
+	r, mailboxes, _ := watching(t, 0)
+	for _, s := range mailboxes[:5] {
+		s.misses = 1
+		s.counter++
+		r.boot(s)
+	}
+	r.current(promise)
+	r.expectDials(0)
 }
 
 func TestOtherMailboxesCannotKeepADeviceFromOneForGood(t *testing.T) {
