@@ -55,6 +55,12 @@ func TakesBatches(c Client) bool {
 	return byDatagram
 }
 
+// IsBehind reports whether c's request came by datagram to a server that has more of those than it can read.
+func IsBehind(c Client) bool {
+	v, byDatagram := c.(*visitor)
+	return byDatagram && v.d.behind()
+}
+
 // Interceptor stands between one connection and the server, so that a test can
 // make a server misbehave. Each method returns the message to pass on, or nil to
 // drop it, and may keep m but not change it in place. To delay or inject, use

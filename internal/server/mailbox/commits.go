@@ -3,6 +3,7 @@ package mailbox
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -15,6 +16,9 @@ const (
 	// The next commit begins gapPerWriter later for each further writer that the last had, up to longestGap.
 	// An fsync costs the processor more than a check-in does. A writer that is alone never waits. See journal/a-mailbox-in-batches.md.
 	gapPerWriter, longestGap = 2 * time.Millisecond, 8 * time.Millisecond
+	// While the port's reader is behind those of several writers are strainedGap apart. Go leaves a processor with a thread that is in a short system call,
+	// so the reader of a small machine stands still for most of each fsync. See journal/more-from-each-core.md.
+	strainedGap = 32 * time.Millisecond
 	// writeOverhead is the most that Pebble's log adds to a write.
 	writeOverhead = 24
 )
@@ -23,6 +27,8 @@ const (
 type commits struct {
 	groups[struct{}, *writer]
 	turn chan time.Time // holds when the next may begin, unless one is under way
+	// strained says that the reader has been behind since the last began.
+	strained atomic.Bool
 }
 
 // writer is one call of Apply.
@@ -57,7 +63,11 @@ func (s *diskStore) commitInTurn(take func() []*writer) {
 	time.Sleep(time.Until(<-s.small.turn))
 	began, writers := time.Now(), take()
 	s.commit(writers)
-	s.small.turn <- began.Add(min(time.Duration(len(writers)-1)*gapPerWriter, longestGap))
+	gap := min(time.Duration(len(writers)-1)*gapPerWriter, longestGap)
+	if s.small.strained.Swap(false) && len(writers) > 1 {
+		gap = strainedGap
+	}
+	s.small.turn <- began.Add(gap)
 }
 
 // commit makes all the writes durable, or else ends the store's life.

@@ -87,6 +87,9 @@ func (s *Service) ServeAll(c server.Client, requests []wire.Message) (replies []
 		jobs[i] = &job{c, m, Result{Reply: unable}}
 	}
 	if unable == nil {
+		if server.IsBehind(c) {
+			s.store.small.strained.Store(true)
+		}
 		s.waiting.join(box, jobs, func(take func() []*job) {
 			s.locks.with(box, func() { s.work(box, take()) })
 		})
