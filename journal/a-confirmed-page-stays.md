@@ -35,4 +35,7 @@ A check-in that only confirms may now wait one round trip for the device's own h
 
 In 400 random stories that look for left edits at their end, three lost one after its delivery before, and none does now. Other fixes came in between.
 
-Attachments are not kept: they would fill the mailboxes, and their loss is loud.
+## Attachments, other authors and checkpoints
+
+At first attachments were not kept, nor other authors' pages, nor erased ones. [Each of those lost an edit](bugs/a-checkpoint-drops-a-confirmed-left-edit.md), so the rule is now the plain one: whatever is in the slot stays until it expires, unless the room is needed or the owner has made a purge final.
+Pieces of snapshots still go, and so does an attachment that the device has erased.

@@ -1540,7 +1540,7 @@ A strict form would hold back UDP until `a` has deposited. That was not built, s
 
 ## The check of left edits
 
-A second reader, a model, read these and ran none. It found `save` as strict, and these looser. They have not been mended.
+A second reader, a model, read these and ran none. It found `save` as strict, and these looser. [They have since been mended](#the-weaker-tests-made-strict-again).
 
 - `TestNoLeftEditIsLostOrMissed` is wider, but **weaker in part**. The 40 calm stories, which had no excuse, no longer run. Failures that end in `-after-delivery` or `-unknowing` are only logged, with no bound on their number. The calm test should run beside it.
 - `false-alarm` is **looser than its reason**. It excuses any device that lacks any removal by a backup's writer, not only one that the backup forgot.
@@ -1571,7 +1571,7 @@ A second reader, a model, read these and ran none. It found `TestExportsInAnyOrd
 
 ## Second readings of the sweep, sites and backups
 
-Three model testers, none of whom wrote these tests, read the changes and ran none. Where they differ, this has the harsher verdict. **Those that are weaker have not been mended.**
+Three model testers, none of whom wrote these tests, read the changes and ran none. Where they differ, this has the harsher verdict. [The weaker ones have since been taken up](#the-weaker-tests-made-strict-again).
 
 | Verdict | Tests |
 |---|---|
@@ -1590,3 +1590,23 @@ Three model testers, none of whom wrote these tests, read the changes and ran no
 
 The control of the planted bugs no longer runs each scenario at seed 1 and each race at 20 seeds, since `lab/sim/suite` makes exactly those runs. It still builds through the overlay, and runs the random scripts and the upgrades.
 `TestAPassCountsForATurnAtMostAndAPauseCountsAgain` now says that its stuck pass has joined the queue, and also checks `Queued`. Nobody else has read either change yet.
+
+## A sole device keeps its confirmed pages
+
+`crossed-removals-leave-no-confirmed-page-sealed` wanted no doubt on a device whose last peer had removed it in turn. That took [dropping a left edit](bugs/a-checkpoint-drops-a-confirmed-left-edit.md). It is now `crossed-removals-leave-one-doubt-that-can-be-ended`, which is **weaker by design**: it wants exactly the doubt `sealed`, the value, and no doubt after the owner's word. `a-sole-device-keeps-its-confirmed-page` holds the other side.
+
+## The weaker tests, made strict again
+
+A model that had written none of them went through those that the second readers had found weaker. None of the stricter forms needed a change to the product. Nobody else has read these.
+
+| Test | Now | As strict as it was? |
+|---|---|---|
+| `TestLeftEditsOutlastCalmEvents` | It is back, with its 40 stories and no excuse | Yes |
+| The check `false-alarm` | It excuses only a removal that the recovered backup lacked | Yes, but for that cause, which is real |
+| `unapproved_offline` | Only a copy gives up `sealed`. On the recovered device it must end by bundles | Yes. Its removals still end `unswept` by the owner's word, since an unread slot is a doubt now |
+| `roll` | The only doubt is the thief's one held edit. After its discard both devices sync with exit 0 and no doubt | Yes for what applies. The first `get` rightly exits 7 |
+| `roll_named` | The laptop's only doubt is `sealed`. It must end with nothing given up, and `sync` must then exit 0 | Yes at the end. The earlier exit 0 was a success over an unread slot |
+| `supplier-expires-for-a-drawer` | Its old story, in `supplier-has-not-heard-from-the-saver`, has its later visits, its reader's return after the first pages have expired, and `settle` | Yes for what arrives. It wanted the saver to trust a date that nothing bounded, and now wants the opposite |
+| The restored keeper | `TestARestoredKeeperSignsOnlyAfterItsWaitIfNoMemberShowsAnEdition` has the old story on the real keeper | The old test never passed. It wished that the keeper would not sign, which no keeper can grant without waiting for ever on a dead server. This holds what it can do |
+| A thief's useless grant | The grant alone must leave no doubt, and with its edit exactly one | **No.** The old test wanted such an edit dropped in silence. A thief need only leave the owner's grant out to look like an honest device that had not heard of him, so no product passes both that and the rule for left edits |
+| `syncWhileTheServersAreDown` | Unchanged | It was as strict: the page says "No server answers" only where it would otherwise say "synced" |

@@ -8,7 +8,7 @@ The letter gives the kind: **L** lost data or a false "synced", **S** security, 
 
 ## Open
 
-- [A checkpoint drops a confirmed edit from the mailboxes before its week has ended](a-checkpoint-drops-a-confirmed-left-edit.md)
+- [`purge --now` takes a device's confirmed edits out of the mailboxes](a-final-purge-drops-confirmed-left-edits.md)
 - [A locked thief can end the use of a server that his device had offered](a-locked-thief-ends-an-offered-mailbox.md)
 - [A removed device can still use the server of `daemon --serve`](a-removed-device-keeps-the-home-servers-token.md)
 - [An attachment fills a phone's disk](an-attachment-fills-a-phones-disk.md)
@@ -50,8 +50,6 @@ The letter gives the kind: **L** lost data or a false "synced", **S** security, 
 - [A purged login comes back with the next CSV file](a-purged-row-comes-back.md)
 - [Three nuisances of git's helper](three-nuisances-of-gits-helper.md)
 - [What a whole import still gets wrong](what-a-whole-import-still-gets-wrong.md)
-- [New keys beside nearly full mailboxes put left edits out of reach](new-keys-stall-on-nearly-full-mailboxes.md)
-- [A nearly full mailbox stops taking small edits at about 36 kB](a-nearly-full-mailbox-stops-taking-small-edits.md)
 - [A server's rate limit gives an upload a fifth of that rate, or ends it](a-rate-limit-starves-an-upload.md)
 - [A relay with a rate limit holds up an import, and the next password, beside idle mailboxes](a-rate-limited-relay-holds-up-an-import.md)
 - [An edit takes up to 65 s after a NAT has forgotten one idle connection](a-nat-forgets-one-idle-connection.md)
@@ -876,6 +874,10 @@ Each of these has the argument why no program could do better, a second reading 
 - [An app can make a vault whose paper key nobody has seen](mobile-lacks-three-options.md)
 - [Changing `--month-starts` forgot the month's traffic](month-day-forgets-the-traffic.md)
 - [`moved-from` was deleted with edits that the move could not read](moved-from-goes-with-unread-edits.md)
+- [A sweep left a mailbox while the device was still fetching its own slot](a-sweep-leaves-its-own-slot-half-read.md)
+- [New keys beside nearly full mailboxes put left edits out of reach](new-keys-stall-on-nearly-full-mailboxes.md)
+- [A nearly full mailbox stopped taking small edits](a-nearly-full-mailbox-stops-taking-small-edits.md)
+- [Confirmed edits still left the mailboxes before their week had ended](a-checkpoint-drops-a-confirmed-left-edit.md)
 - [A second move deleted `moved-from`, with edits that the first could not read](a-second-move-deletes-moved-from.md)
 - [`mv` left a folder whose name begins with a slash](mv-leaves-a-folder-with-a-slash.md)
 - [A nearly full mailbox refused a single password](nearly-full-mailbox-refuses-an-edit.md)

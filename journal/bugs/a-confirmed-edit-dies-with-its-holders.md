@@ -18,4 +18,4 @@ A device that knows no peer marks such pages like parked ones, and seals its hea
 
 A device that had removed its only peer also kept its pages, under a head that only the paper key opens. If that peer removed it in turn, the peer had the doubt `sealed` for edits that it held. So a device with no peer drops what was ever confirmed, unless it has been restored (`crossed-removals-leave-no-confirmed-page-sealed`).
 
-**What is left.** So an edit is still lost if its only reader is removed, and its author is then put back. An attachment is not kept so, nor is a page that the quota has no room for beside newer ones. An edit that never went by a mailbox was never called left.
+**What was left.** So an edit was still lost if its only reader was removed, and attachments were not kept. [Both have since been mended](a-checkpoint-drops-a-confirmed-left-edit.md). A page that the quota has no room for beside newer ones still goes. An edit that never went by a mailbox was never called left.

@@ -1,21 +1,19 @@
 # New keys beside nearly full mailboxes put left edits out of reach
 
-State: open
+State: fixed
 
-**Found by** a model tester, on the real programs of 0.8.0. Not run again since.
+**Found by** a model tester, on the real programs of 0.8.0.
 
-**How it shows.** Three devices take turns on three mailboxes and a relay. Each mailbox has a disk of 128 MiB.
+**How it showed.** A laptop left a password for two others, and its three mailboxes then became nearly full. It ran `renew`, and saved another. After three turns the NAS had neither password. Both sides warned.
 
-1. The laptop changes a password and syncs. The edit is called left.
-2. Other files leave 12 MiB free on each disk, and each mailbox logs "full or nearly so".
-3. The laptop runs `renew`, and saves another password.
-4. The laptop and the NAS sync in turn, three times.
+**Cause.** The renewal travels in the head, so the reader stopped reading the old slot as a peer's. The new slot's pages were turned away, since some were over 4 KiB.
 
-The NAS has neither password, though the first is still in the mailboxes. Both sides warn, with exit 4 and 7. Without `renew`, both passwords come.
-Seen twice: after `devices remove` on such mailboxes edits pass, but no `sync` calls them left.
+**Fix.** [Small pages](a-nearly-full-mailbox-stops-taking-small-edits.md) brought the first password, and not the second: the grant of the new key is over 4 KiB by itself. Such an act now goes in the head, which may still grow, and its page only mentions it. Readers have understood mentions from live paths, so no format changes.
 
-**Cause,** partly a guess. The renewal travels in the head, so the reader stops reading the old slot as a peer's. The new slot's pages are refused: the new place counts as a new vault, and at home one part over `lastEditSize` sets the room for all of a check-in's parts to zero (`bringsOnly`, `mailbox/reserve.go`). `orphans.go` takes the old slot's edits only by hashes from the new statement, and those lead through the refused page.
+| Not chosen | Why, by reasoning |
+|---|---|
+| Let the reserve take parts of 16 KiB | It needs every server upgraded, and imports would use up the room that heads need |
 
-**Suggested fix,** not tried. Let the renewal's cut vouch for the old slot's edits. Give acts and key grants the reserve that small edits have.
+**What stays.** A later head may lack that act, so `sync` calls nothing left until the readers have it. The edits arrive all the same. A head carries 32 KiB of acts, which by the size of a grant is enough for about 15 devices.
 
-**Test.** None.
+**Tests.** `TestNewKeysPassANearlyFullMailbox`, and the tester's script.

@@ -27,3 +27,5 @@ These three failed again at 40addb00, after the fixes for [own slots](../own-slo
 | `left-doubted` | 1130 |
 | An attachment is missing after every peer had confirmed its edit | 447, 577, 1139, 1187 |
 | `size`: a state of 53 kB | 388, 1901 |
+
+**Since then.** [Confirmed attachments are kept](a-checkpoint-drops-a-confirmed-left-edit.md), and the scripts named above have moved to `lab/sim/scenarios`. Of those 13 seeds only 1901 still fails, by `size`.

@@ -13,7 +13,7 @@ import (
 // world is one vault, its devices and its servers.
 type world struct {
 	cloned, restored []format.DeviceID // once for each time
-	rescued          []format.DeviceID // the writers of the backups that were recovered from
+	rescued          []*model.Device   // the backups that were recovered from
 	alarmsFollowed   bool              // the owner has taken the next step of each alarm about a copy or a restore
 
 	workAside

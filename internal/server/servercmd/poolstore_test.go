@@ -188,6 +188,22 @@ func TestARestoredKeeperThatReachesNoServerSignsNothing(t *testing.T) {
 	}
 }
 
+// A keeper that reaches its members, none of which has a later edition, cannot tell that it has been restored. It must use up its whole wait.
+func TestARestoredKeeperSignsOnlyAfterItsWaitIfNoMemberShowsAnEdition(t *testing.T) {
+	t.Parallel()
+	o := Options{Role: wire.Mailbox, Key: newKey()}
+	k, backedUp, latest := restoredKeeper(t, publicHalf(o.Key), launch(t, o).entry.Addr)
+	rounds := 0
+	for ; k.signed.Serial == backedUp.Serial && rounds < 4*maxWaits; rounds++ {
+		k.askMembers(t.Context())
+		k.round(t.Context())
+		must(0, k.publish())
+	}
+	if rounds < maxWaits || k.signed.Serial <= latest.Serial {
+		t.Errorf("after %d rounds it has the serial %d, beside the forgotten %d", rounds, k.signed.Serial, latest.Serial)
+	}
+}
+
 // keepElsewhere starts a keeper again, whose charter has its earlier port.
 func keepElsewhere(t *testing.T, o PoolOptions) kept {
 	var port string

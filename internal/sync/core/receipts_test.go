@@ -48,6 +48,9 @@ func (c *postbox) open() { c.owner.Scheduler.Up(c.path, &wire.Welcome{Quota: mai
 func (r *rig) answer(boxes *mailbox.Boxes, path wire.Path, message wire.Message) (reply wire.Message) {
 	var err error
 	room := *cmp.Or(r.room, new(mailbox.Ample()))
+	if r.roomFor != nil {
+		room = r.roomFor(message)
+	}
 	switch m := message.(type) {
 	case *wire.ReadBox:
 		reply, err = boxes.Read(r.now(), path.Channel, m)

@@ -28,9 +28,10 @@ type rig struct {
 	list    serverlist.List
 	servers map[wire.Key]ed25519.PrivateKey
 	// The mailboxes keep their data in stores. With a zero quota they have the usual one, and with no room their disks are ample.
-	stores map[wire.Path]*mailbox.MemStore
-	quota  int
-	room   *mailbox.Room
+	stores  map[wire.Path]*mailbox.MemStore
+	quota   int
+	room    *mailbox.Room
+	roomFor func(wire.Message) mailbox.Room // in place of that
 	// erasing is for the devices that start from now on.
 	erasing func(format.Hash, time.Duration, bool) bool
 }

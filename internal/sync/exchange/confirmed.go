@@ -7,12 +7,16 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 )
 
-// An edit that has been called left must outlast the restore or loss of every device that has confirmed it. So a page stays in
-// the slot until it expires, although no reader lacks it. See journal/a-confirmed-page-stays.md.
+// An edit that has been called left must outlast the restore or loss of every device that has confirmed it. So its page and its
+// attachments stay in the slot until they expire, although no reader lacks them. That goes for other authors' edits too, since
+// those may rest on this deposit. See journal/a-confirmed-page-stays.md.
 
-// keepConfirmed adds such pages to a check-in and its letter, the latest first, in whatever room nothing else may need.
+// maxConfirmedChunks bounds what those attachments add to every head. It is more than the usual quota has room for in whole chunks.
+const maxConfirmedChunks = 2 * format.MaxWant
+
+// keepConfirmed adds such parts to a check-in and its letter, in whatever room nothing else may need: pages first, and the latest first.
 func (b *Mailbox) keepConfirmed(w Write, request *wire.CheckIn, letter *format.Letter, s *format.SignedStatement) {
-	if b.refused {
+	if b.refused || b.noRoom && b.isTight() {
 		return
 	}
 	left := b.spaceBeside(w.Plan, func(*Part) bool { return true })
@@ -22,16 +26,21 @@ func (b *Mailbox) keepConfirmed(w Write, request *wire.CheckIn, letter *format.L
 			left.bytes, left.parts = left.bytes-b.held[id], left.parts-1
 		}
 	}
+	var pages, files []*leftPart
 	for i := range slices.Backward(b.offered) {
-		o := &b.offered[i]
-		id := partID(o.key, o.ID)
-		if slices.Contains(request.Keep, id) || !b.stillHolds(o) || !b.isWorthKeeping(o) || w.Plan.hasAllOf(o) {
-			continue
+		switch o := &b.offered[i]; {
+		case slices.Contains(request.Keep, partID(o.key, o.ID)) || !b.stillHolds(o) || w.Plan.hasAllOf(o):
+		case o.HoldsChunks():
+			files = append(files, o)
+		case b.isWorthKeeping(o):
+			pages = append(pages, o)
 		}
+	}
+	for _, o := range append(pages, b.filesToKeep(files)...) {
 		if !left.take(o.Size) {
 			return
 		}
-		request.Keep = append(request.Keep, id)
+		request.Keep = append(request.Keep, partID(o.key, o.ID))
 		b.offerUnder(o.key, b.itemOf(o, s), letter)
 	}
 }
@@ -49,18 +58,48 @@ func (b *Mailbox) willNeedHead() bool {
 	return !b.Answered() && len(memory.Dates) > len(b.dismissed()) && len(own) > 0 && own[len(own)-1].Pos > memory.WrotePos
 }
 
-// isWorthKeeping reports whether a page may have an edit that this device has called left, and has not erased.
-// Attachments are too large to keep so, unless a restore has left this device without them.
+// isWorthKeeping reports whether a page may have an edit that has been called left. It goes once the owner has made final
+// a purge that may have been of that edit's record, and the device has erased it.
 func (b *Mailbox) isWorthKeeping(o *leftPart) bool {
 	r := b.x.replica
-	if o.HoldsChunks() {
-		return b.x.lacksRoomFor(&Offer{items: []format.Item{o.Item}})
+	if o.Kind != format.RevisionsItem || o.tops == nil {
+		return o.Kind == format.RevisionsItem
 	}
-	// With no peer left, the head is for the paper key alone. Any part would give a device that removes this one a doubt that only that key ends.
-	if len(r.Peers.All()) == 0 && !r.Rollback.MetCopy() && o.tops != nil && r.Acks.WasEverConfirmed(o.tops[r.ID()]) {
-		return false
+	for author, top := range o.tops {
+		if !r.Horizon.IsErasedForGood(author, top) {
+			return true
+		}
 	}
-	return o.Kind == format.RevisionsItem && (o.tops == nil || o.tops[r.ID()] > r.Graph().Floor(r.ID()))
+	return false
+}
+
+// filesToKeep picks, from some chunks and packs, those that a restore has left this device without, and then the attachments
+// that it has not erased. A mailbox that is short of room is spared the latter.
+func (b *Mailbox) filesToKeep(parts []*leftPart) (kept []*leftPart) {
+	lacked := func(o *leftPart) bool { return b.x.lacksRoomFor(&Offer{items: []format.Item{o.Item}}) }
+	for _, o := range parts {
+		if lacked(o) {
+			kept = append(kept, o)
+		}
+	}
+	if len(kept) == len(parts) || b.isTight() {
+		return kept
+	}
+	attached := map[uint64]bool{}
+	for _, h := range b.x.replica.Wanted.Attached() {
+		attached[briefName(h)] = true
+	}
+	room := maxConfirmedChunks
+	for _, o := range parts {
+		names := o.Last
+		if o.Kind == format.ChunkItem {
+			names = []uint64{briefName(o.ID)}
+		}
+		if len(names) <= room && !lacked(o) && slices.ContainsFunc(names, func(name uint64) bool { return attached[name] }) {
+			kept, room = append(kept, o), room-len(names)
+		}
+	}
+	return kept
 }
 
 // hasAllOf reports whether a plan has the revisions of an earlier page. A reader lacks the later ones of a chain, so if the plan's

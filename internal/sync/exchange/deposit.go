@@ -35,6 +35,7 @@ type shelf struct {
 	aged    []wire.PartID // to be sent again
 	bulkRenewal
 	ownHead
+	shortage
 	refused bool // it has been too full for one
 	// partKey is that of new parts. It changes with each removal, since every reader of the head learns it.
 	partKey, rendezvous crypt.Secret
@@ -186,6 +187,11 @@ func (b *Mailbox) Room() int {
 // Small returns the parts that the mailbox lacks, if they are few enough to go with a check-in. Pages do not wait for
 // a large snapshot, and attachments have room of their own.
 func (b *Mailbox) Small(parts []*Part) (small []*Part) {
+	if b.isTight() {
+		if small = b.smallPages(parts); small != nil {
+			return small
+		}
+	}
 	room := InlineLimit
 	for class := range classes {
 		if class == attachmentClass {
@@ -223,6 +229,11 @@ func (b *Mailbox) CheckIn(w Write) *wire.CheckIn {
 	b.noteAged(w)
 	b.noteUndated(w)
 	w.Inline = slices.Concat(w.Inline, b.takeAged(w))
+	for _, act := range w.Plan.headActs {
+		if !slices.Contains(w.Acts, act) {
+			w.Acts = append(slices.Clip(w.Acts), act)
+		}
+	}
 	if last := x.replica.Statements.Last(); last != nil && last.Counter <= max(b.spent(), b.Written()) {
 		x.replica.Statements.Outdate()
 	}
@@ -316,6 +327,7 @@ func (b *Mailbox) Upload(p *Part, offset, end int) *wire.Upload {
 
 // TakeUploaded notes how much of a part the mailbox has.
 func (b *Mailbox) TakeUploaded(u *wire.Uploaded) {
+	b.noteLimit(u.Limit, nil)
 	if b.listed[u.Part] {
 		if b.held[u.Part] = int(u.Size); u.Limit == 0 {
 			b.memory().DatePart(u.Part, b.x.replica.Now())

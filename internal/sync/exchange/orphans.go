@@ -63,7 +63,7 @@ func (b *Mailbox) noteOrphans(heads []Head) {
 		in := b.readAfresh(o)
 		in.gathers = true
 		for _, item := range o.items {
-			in.offer.done[item.ID] = item.Kind != format.RevisionsItem || isParked(item)
+			in.offer.done[item.ID] = item.Kind != format.RevisionsItem // A folder that is no longer paired marks its pages as parked.
 		}
 	}
 }

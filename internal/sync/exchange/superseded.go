@@ -234,6 +234,9 @@ func (b *Mailbox) itemOf(o *leftPart, s *format.SignedStatement) format.Item {
 			item.Last = append(item.Last, uint64(i), top)
 		}
 	}
+	if item.Last == nil { // Its authors have left the statement. With no number at all it would come to pass for a parked page.
+		item.Last = []uint64{0, 0}
+	}
 	return item
 }
 

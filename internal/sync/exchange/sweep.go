@@ -58,6 +58,9 @@ func (b *Mailbox) precedesWord(a *servers.Abandoned, answer Answer) bool {
 func (b *Mailbox) noteSwept(a *servers.Abandoned, answer Answer) {
 	r, box, slots := b.x.replica, b.path.Channel, answer.Slots
 	left, shown := a.Unread[box]
+	if in := b.inherited; in != nil && !slices.ContainsFunc(slots, b.isOwn) {
+		slots = append(slices.Clip(slots), in.slot) // A slot that is being fetched is not shown again.
+	}
 	for _, s := range slots {
 		if !shown && len(s.Head) == 0 && !b.isOwn(s) && b.x.Peer(b.memory().Owners[s.ID()]) == nil {
 			r.Places.NoteExpired(func(id format.DeviceID) uint64 { return s.Counter - b.offset(id) })

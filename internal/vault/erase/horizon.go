@@ -145,6 +145,15 @@ func (ln *Horizon) StoresFinalHistory() bool {
 		slices.ContainsFunc(ln.checkpoints.All(), func(k *checkpoint.Checkpoint) bool { return !final.below(k) })
 }
 
+// IsErasedForGood reports whether an author's revision has been erased, and lies under the line.
+func (ln *Horizon) IsErasedForGood(author format.DeviceID, seq uint64) bool {
+	if seq > ln.local.Graph.Floor(author) {
+		return false
+	}
+	tips := ln.Finality().Tips
+	return tips != nil && seq <= history.TopOf(tips, author)
+}
+
 // settleLine keeps the line from rising above the checkpoint that has just taken the floor's place.
 func (ln *Horizon) settleLine() {
 	if line := ln.Stored(); !ln.local.Graph.HoldsAll(line.Tips) {

@@ -10,6 +10,7 @@ import (
 type HorizonView interface {
 	EditCount() (count int)
 	StoresFinalHistory() bool
+	IsErasedForGood(author format.DeviceID, seq uint64) bool
 }
 
 // EraserView is all that the layers above the replica may call of the Eraser.

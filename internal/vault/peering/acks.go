@@ -173,12 +173,6 @@ func (ak *Acks) Unchecked() (count int) {
 	return count
 }
 
-// WasEverConfirmed reports whether any peer, also one that is gone, has stated one of this device's revisions.
-func (ak *Acks) WasEverConfirmed(seq uint64) bool {
-	n := ak.local.Graph.Get(ak.local.Graph.HashAt(ak.local.ID, seq))
-	return n != nil && n.Local && n.Pos <= ak.local.Acked
-}
-
 // Synced reports whether a paired peer has signed that it holds an edit,
 // with the revisions saved together with it.
 func (ak *Acks) Synced(edit format.Hash) bool {

@@ -92,7 +92,6 @@ type AcksView interface {
 	LocalOnly() int
 	Unchecked() (count int)
 	Synced(edit format.Hash) bool
-	WasEverConfirmed(seq uint64) bool
 	LocalOnlyTest() func(path string) bool
 	IsLocalOnly(path string) bool
 	UncheckedTest() func(path string) bool

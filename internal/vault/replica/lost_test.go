@@ -113,10 +113,16 @@ func TestAThiefsUselessGrantLeavesOnlyADoubtThatTheOwnerCanEnd(t *testing.T) {
 			for i := range grant.Op.Grants {
 				spoil(&grant.Op.Grants[i], owner.ID())
 			}
-			takeLeft(owner, thief, thief.Forge(grant.Header), edit)
-			owner.ExpectHeld()
-			givesUp(t, owner, status.NoKey)
 			givesUp(t, owner, status.Unswept) // It has no mailbox.
+			if takeLeft(owner, thief, thief.Forge(grant.Header)); len(owner.Reporter.Lacks()) > 0 {
+				t.Errorf("the grant alone leaves the doubts %v", owner.Reporter.Lacks())
+			}
+			takeLeft(owner, thief, edit)
+			owner.ExpectHeld()
+			if lacks := owner.Reporter.Lacks(); len(lacks) != 1 {
+				t.Errorf("the edit leaves the doubts %v", lacks)
+			}
+			givesUp(t, owner, status.NoKey)
 			if lacks := owner.Reporter.Lacks(); len(lacks) > 0 || owner.CarriedEntries() > 0 {
 				t.Errorf("%d entries wait, with the doubts %v", owner.CarriedEntries(), lacks)
 			}

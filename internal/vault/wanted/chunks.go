@@ -216,6 +216,22 @@ func (st *Chunks) unused(among iter.Seq[format.Hash]) []format.Hash {
 // HoldsChunk reports whether this device can give a peer something that it wants.
 func (st *Chunks) HoldsChunk(h format.Hash) bool { return st.chunks.Size(h) > 0 || st.givesWhole(h) }
 
+// Attached lists the chunks of the attachments that have not been erased, whether or not they have come. It may repeat one.
+func (st *Chunks) Attached() (all []format.Hash) {
+	for _, n := range st.local.Graph.Log() {
+		if n.Kind == format.Edit {
+			all = append(all, n.Chunks...)
+		}
+	}
+	for _, k := range st.checkpoints.All() {
+		all = append(all, k.Attachments()...)
+	}
+	for _, o := range st.carried.Orphans() {
+		all = append(all, o.Chunks...)
+	}
+	return all
+}
+
 // givesWhole reports whether a hash that a peer asks for is of a revision or an edition, and not of a chunk.
 func (st *Chunks) givesWhole(h format.Hash) bool {
 	n := st.local.Graph.Get(h)

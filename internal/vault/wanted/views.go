@@ -17,6 +17,7 @@ type ChunksView interface {
 	PutChunk(data []byte) format.Hash
 	Abandon(chunks []format.Hash)
 	Strays() []format.Hash
+	Attached() []format.Hash
 	HoldsChunk(h format.Hash) bool
 	RottedInFiles() []format.Hash
 }

@@ -187,9 +187,15 @@ func (up *Uploader) TakeUploaded(l *link.Link, reply *wire.Uploaded, f Facts) {
 	b.Unannounced = true
 }
 
-// Pause leaves a mailbox alone for a while, since it takes nothing.
+// Pause leaves a mailbox alone for a while, since it takes nothing. One that is short of room is first asked for less.
 func (up *Uploader) Pause(l *link.Link, f Facts) {
 	b := l.Box
+	if b.AsksLess() {
+		b.Pending = nil
+		up.Stop(l)
+		up.clock.Sooner(&b.ReviewAt, 0)
+		return
+	}
 	b.Pause.BackOff(up.clock.Now, tuning.LiveFor, up.longestPause(f))
 	b.Pause.At, b.Pending = max(b.Pause.At, l.Losses.At), nil
 	up.Stop(l)
