@@ -119,14 +119,16 @@ func (src *Source) Cost() int {
 		return 3
 	case present && src.Link.Role == wire.Direct:
 		return 0
+	case present && src.Link.Spare && src == src.Peer.Via:
+		return 4 // A usual relay on which the peer has never been heard may be why it has come here.
 	case present && src.Link.Spare:
-		return 5 // Its peer may be about to leave it.
+		return 6 // Its peer may be about to leave it.
 	case present && src == src.Peer.Via:
 		return 1
 	case present && src.Heard:
 		return 2
 	case present:
-		return 4
+		return 5
 	}
-	return 6
+	return 7
 }
