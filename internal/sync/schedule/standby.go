@@ -22,10 +22,15 @@ import (
 func (dl *dialler) standbyAt() time.Duration { return dl.s.round.roundAt + tuning.RoundLimit }
 
 // relaysDueAt is when a crowd stops holding back the further relays, after an outage. What is left of the 30 seconds is for meeting there.
-// A device that stands by has them already, and need not wake.
+// That is sooner if the usual relays have carried nothing at all, which lateness does not explain: the crowd's first greetings have crossed by then.
+// A device that stands by has the further relays already, and need not wake.
 func (dl *dialler) relaysDueAt() time.Duration {
+	s := dl.s
 	if dl.standingBy {
 		return 0
+	}
+	if !s.links.Any(func(l *link.Link) bool { return l.Role == wire.Relay && !l.Spare && l.HeardAt >= s.round.roundAt }) {
+		return dl.standbyAt() + tuning.MuteRelaysWait
 	}
 	return dl.standbyAt() + tuning.RoundLimit
 }
@@ -54,14 +59,30 @@ func (dl *dialler) calmAt() time.Duration {
 // would otherwise keep it from the further mailboxes for seconds.
 func (dl *dialler) hedgeAt() time.Duration {
 	s := dl.s
-	if dl.standingBy || s.allAnswered() || s.links.Narrow() || s.links.Strained() || !s.links.Any(link.IsUnheard) {
+	if dl.standingBy || s.allAnswered() || s.links.Narrow() || !s.links.Any(link.IsUnheard) {
 		return 0
+	}
+	if s.links.Strained() {
+		return dl.lateHedgeAt()
 	}
 	wait := tuning.HedgeAfter
 	if !s.links.Any(func(l *link.Link) bool { return l.Box != nil && (l.Welcomed || !l.Leased) }) {
 		wait /= 2 // None has made a sound.
 	}
 	return s.round.roundAt + dl.hedgeWait(wait)
+}
+
+// lateHedgeAt is hedgeAt for a device whose timers or answers are late. It does what a prompt one does, only later, and only if it has woken
+// to no peer at all. After an outage the hunt has that job.
+func (dl *dialler) lateHedgeAt() time.Duration {
+	s := dl.s
+	if s.peers.Any(peer.IsHere) || s.clock.Within(dl.crowdUntil, tuning.CallSilent) || dl.standingBy {
+		return 0
+	}
+	if !s.links.Any(link.IsUnheard) {
+		return dl.standbyAt() + tuning.RoundLimit // The usual mailboxes have answered, and may have lied.
+	}
+	return s.round.roundAt + dl.hedgeWait(tuning.LateHedgeAfter)
 }
 
 // hedgeWait is how long some servers have before others are asked too.
@@ -73,7 +94,7 @@ func (dl *dialler) hedgeWait(least time.Duration) time.Duration {
 func (dl *dialler) startStandby() bool {
 	s := dl.s
 	// A narrow link has room while it is idle.
-	crowded := s.links.Crowded() && s.clock.Within(s.links.LateAt, tuning.CalmAfter) || s.links.Narrow() && s.peers.Any(s.peers.IsPartner) || !dl.ramp.Over() || dl.trustUntil != 0
+	crowded := s.links.Crowded() && s.clock.Within(s.links.LateAt, tuning.CalmAfter) && !s.clock.Passed(dl.lateHedgeAt()) || s.links.Narrow() && s.peers.Any(s.peers.IsPartner) || !dl.ramp.Over() || dl.trustUntil != 0
 	if dl.standingBy || len(s.peers.All) == 0 || crowded && !s.round.hurry && !s.clock.Passed(s.round.roundAt+tuning.CallSilent) {
 		return false
 	}
