@@ -161,15 +161,28 @@ func (d *device) startStandby() {
 		return
 	}
 	lacks := !d.allAnswered() && (d.anyPeer(isAway) || d.due(d.roundAt+tuning.HedgeAfter))
-	d.standingBy = (lacks || d.due(d.roundAt+tuning.RoundLimit)) && (!d.crowded() || d.due(d.lateAt+tuning.CalmAfter))
+	d.standingBy = (lacks || d.due(d.roundAt+tuning.RoundLimit)) && (!d.crowded() || d.due(d.lateAt+tuning.CalmAfter) || d.hedgesLate())
 	if d.standingBy {
 		d.leaveStandby()
 	}
 }
 
+// hedgesLate reports whether a device that has woken to no peer has waited long enough for a crowd to go.
+func (d *device) hedgesLate() bool {
+	if d.anyPeer(isHere) || d.clock.Within(d.crowdUntil, tuning.CallSilent) {
+		return false
+	}
+	unheard := d.anyPath(wire.Mailbox, func(p *path) bool { return p.wanted && !p.answered && !p.failing })
+	return unheard && d.due(d.roundAt+tuning.LateHedgeAfter) || d.due(d.roundAt+2*tuning.RoundLimit)
+}
+
 // needsRelay reports whether a further relay goes on standby ahead of the mailboxes.
 func (d *device) needsRelay(p *path) bool {
-	return p.Role == wire.Relay && d.due(d.roundAt+2*tuning.RoundLimit) && (p.wanted || !d.allAnswered() || d.behind() || d.anyPeer(d.owes))
+	wait := tuning.RoundLimit
+	if d.heard == 0 {
+		wait = tuning.MuteRelaysWait
+	}
+	return p.Role == wire.Relay && d.due(d.roundAt+tuning.RoundLimit+wait) && (p.wanted || !d.allAnswered() || d.behind() || d.anyPeer(d.owes))
 }
 
 func (d *device) conditions() routes.Conditions {
