@@ -220,6 +220,10 @@ func (c *Client) callGateway(l *line) (coming bool) {
 			others = append(others, g)
 			continue
 		}
+		// One that is held is dialled for as long as it is down. No line must wait for that, with no timer of its own.
+		if held := c.lines[i]; held != g && held.conn == dialling && c.due(held.dialledAt+redialGap) {
+			continue
+		}
 		if c.lines[i] == g {
 			g.neededAt = c.now
 		}
