@@ -77,6 +77,7 @@ To understand today's design, start with these:
 | | [what-an-absent-device-costs](what-an-absent-device-costs.md) | the bytes that a lost device still takes |
 | | [less-for-each-return](less-for-each-return.md) | quiet word, and what a return still costs a mailbox |
 | | [a-return-cost-twice-as-much](a-return-cost-twice-as-much.md) | a slower return of a crowd, and the handshakes that began it too early |
+| | [paths-are-judged-by-delivery](paths-are-judged-by-delivery.md) | how a device that gets nothing finds the one path that works, without feeding a crowd |
 | | [starved-devices](starved-devices.md) | why the timeouts' clock stands still on a starved device, and what each change gains alone |
 | | [floors](floors.md) ‡ | costs that we took for floors; **overturned** by crowd and datagrams |
 | | [jams](jams.md) ‡ | where a slow link's bytes went, and why an act now crosses it once |

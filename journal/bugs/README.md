@@ -20,9 +20,7 @@ The letter gives the kind: **L** lost data or a false "synced", **S** security, 
 - [Beside a hung mailbox, `sync` ended before it met a stranger](W2-a-short-sync-never-meets-a-stranger.md)
 - [A program started by `run` no longer ignores the signals that its caller ignored](W8-run-resets-ignored-signals.md)
 - [A crowd is still late when most servers die, and collapses on a starved host](a-crowd-is-late-or-collapses.md)
-- [In a crowd, devices that meet on the third relay can still miss the 30 seconds](a-crowd-is-slow-to-use-the-third-relay.md)
 - [A notice that a mailbox drops is not made up until the next round](a-dropped-notice-waits-for-the-next-round.md)
-- [A large edit is late beside mailboxes that answer datagrams and take no connection](a-large-edit-is-late-beside-undialled-mailboxes.md)
 - [A removed device's late edit can still apply, and is then in doubt](a-late-edit-can-still-apply.md)
 - [Damage to both copies of an act or a seal cost more than was in them](a-lost-sector-can-cost-a-sole-device-more.md)
 - [After some 60 renewals, a newcomer is not told that it is suspended](a-newcomer-beyond-the-welcome-is-not-told.md)
@@ -553,6 +551,10 @@ Each of these has the argument why no program could do better, a second reading 
 - [A restore that crosses an emptied trash loses its old attachments](a-crossed-restore-loses-old-attachments.md)
 - [An edit is 2 to 4 s late if the relays fall silent while a peer's letter is on its way](a-crossing-letter-is-taken-for-an-answer.md)
 - [A crowd hid the third relay for two minutes](a-crowd-hides-the-third-relay.md)
+- [In a crowd, devices that meet on the third relay can still miss the 30 seconds](a-crowd-is-slow-to-use-the-third-relay.md)
+- [A large edit is late beside mailboxes that answer datagrams and take no connection](a-large-edit-is-late-beside-undialled-mailboxes.md)
+- [A late device woke slowly beside silent mailboxes](a-late-device-wakes-slowly-beside-silent-mailboxes.md)
+- [Servers that pass only small packets hid the one that works](servers-that-pass-only-small-packets-hide-the-one-that-works.md)
 - [A download that broke was imported as far as it went](a-cut-download-is-imported.md)
 - [A device that is cut off does not ask the publisher](a-cut-off-device-does-not-ask-the-publisher.md)
 - [Behind a proxy, a daemon did not notice lost connections while a peer was off](a-dead-tunnel-behind-a-proxy-is-not-noticed.md)

@@ -16,7 +16,7 @@ The traces do not record a device's reasons, so it is an inference that this is 
 
 **The price.** A device in a crowd opens three more relays at 20 s, and not when the crowd has gone. That fed an overload, so it is [now done only for a peer that no relay delivers](../a-return-cost-twice-as-much.md#on-an-idle-machine).
 
-**Test.** The scenario `a-crowd-does-not-hide-the-third-relay` failed 137 seeds of 200, and on TCP all 200. It now fails 1 and none. [That rest](a-crowd-is-slow-to-use-the-third-relay.md) is open.
+**Test.** The scenario `a-crowd-does-not-hide-the-third-relay` failed 137 seeds of 200, and on TCP all 200. It now fails 1 and none. [That rest](a-crowd-is-slow-to-use-the-third-relay.md) was fixed later.
 Devices that start in such a crowd, and do not return from an outage, passed 80 runs of 80 before the fix, and are unchanged.
 
 **What the fix broke.** Its deadline woke every device 20 s into a round, also one that stood by already. That put off the idle wake, at which a device notices a jump of the clock, and two `stale-*-after-a-short-visit` scenarios failed at one seed of 20.

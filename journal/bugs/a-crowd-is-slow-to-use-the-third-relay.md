@@ -1,6 +1,6 @@
 # In a crowd, devices that meet on the third relay can still miss the 30 seconds
 
-State: open
+State: fixed
 
 **Found by** more seeds of [the fix that opens that relay](a-crowd-hides-the-third-relay.md).
 
@@ -20,4 +20,14 @@ State: open
 
 The last would put handshakes nearer to a storm's peak, and was not taken without a run of one.
 
-**Test.** `lab/sim/known/slow-to-use-the-third-relay.txt`.
+**Fix.** Two changes, measured on the script with five devices and round trips of 300 ms.
+
+| | Late, of 200 |
+|---|--:|
+| Before, with or without [the search](../paths-are-judged-by-delivery.md) | 19 |
+| The relay on which a peer last spoke is asked before a usual one on which it has never been heard | 10 |
+| And the further relays open after 14 s, if the usual ones have carried nothing at all | 0 |
+
+**Cost.** A returning device in a crowd whose peers are all off opens those relays 6 s sooner. The simulator's starved crowd made the same dials and messages as before.
+
+**Test.** The scenario `a-crowd-uses-the-third-relay-in-time`.

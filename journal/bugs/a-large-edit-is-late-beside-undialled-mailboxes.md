@@ -1,6 +1,6 @@
 # A large edit is late beside mailboxes that answer datagrams and take no connection
 
-State: open
+State: fixed
 
 **Found by** a model tester, with the real programs in network namespaces. 0.7.0 has it too: 33 and 34 s, in 18 trials.
 
@@ -21,4 +21,7 @@ The path's pause is forgotten with it, so uploads go to the same mailboxes again
 
 It mends the author's side alone, and was not tried in a crowd, where more mailboxes mean more dials. So it was not taken. The reader should probably pass over such a source too, and say its depth while it fetches.
 
-**Test.** `TestALargeEditPassesMailboxesThatAnswerOnlyDatagrams`, expected to fail. It has the author's side, and passes with no dial cut.
+**Fix.** [The search for a path](../paths-are-judged-by-delivery.md), which was built for liars. A reader that gets nothing probes each mailbox, and states its depth while it fetches.
+On the virtual clock the slowest of 12 vaults now takes 12 to 13 s, whichever side cannot dial. The patterns in which each side cannot dial some, and the tester's trials on the real programs, were not run again.
+
+**Test.** `TestALargeEditPassesMailboxesThatAnswerOnlyDatagrams`, for each side.
