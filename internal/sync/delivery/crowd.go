@@ -54,7 +54,7 @@ func (c *Client) Dialling(path wire.Path) (canWait bool) {
 // onlyHedges reports whether a dial would only stand in for datagrams that pass on this network, and that the owner does not wait for.
 func (c *Client) onlyHedges(l *line) bool {
 	needed := l.dependsOnDial() || l.refused || l.summoned || slices.ContainsFunc(l.queue, l.awaitsConnection)
-	return !needed && !l.bringsEdit() && c.hurries == 0 && l.answers && (l.indirect || c.atHome(l))
+	return !needed && !l.bringsEdit() && c.hurries == 0 && l.answers && (c.atHome(l) || l.indirect && !c.isUrgent(l))
 }
 
 func (l *line) bringsEdit() bool {

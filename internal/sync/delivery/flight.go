@@ -124,8 +124,9 @@ func (c *Client) try(l *line) {
 }
 
 // isUrgent reports whether the owner may be waiting for a line's request: an edit, the first read of a path, one for news, or any during a Sync.
+// It stays so until its answer is whole, though the first piece brings the path up.
 func (c *Client) isUrgent(l *line) bool {
-	return l.bringsEdit() || l.request != nil && (!l.up || c.hurries > 0 || l.news && !isCheckIn(l.request))
+	return l.bringsEdit() || l.request != nil && (l.flight != nil && l.flight.Urgent || !l.up || c.hurries > 0 || l.news && !isCheckIn(l.request))
 }
 
 // awaitsBacklog reports whether a line's request leaves room for more than one full datagram can pay for.

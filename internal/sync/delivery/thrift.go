@@ -17,9 +17,9 @@ type inquiry struct {
 	scoutedAt, refutedAt time.Duration
 }
 
-// crowded reports whether a line's silence is put down to a crowd. That needs datagrams to pass, and a dial that would only stand in for them.
+// crowded reports whether a line's silence is put down to a crowd. That needs datagrams to pass, and nobody to be waiting.
 func (c *Client) crowded(l *line) bool {
-	return l.Path.Role == wire.Mailbox && c.onlyHedges(l) && c.now < c.passesUntil(l) && (c.livesOverloaded(l) || c.lateTogether(l))
+	return l.Path.Role == wire.Mailbox && !c.isUrgent(l) && c.onlyHedges(l) && c.now < c.passesUntil(l) && (c.livesOverloaded(l) || c.lateTogether(l))
 }
 
 // passesUntil returns how long other answers vouch for a line's way. If none comes at the next beat, a dial is still in time for the promise.

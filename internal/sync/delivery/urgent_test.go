@@ -37,6 +37,15 @@ func TestWhatTheOwnerWaitsForReplacesALostTicketAtOnce(t *testing.T) {
 	}
 }
 
+func TestAFirstReadStaysUrgentUntilItsAnswerIsWhole(t *testing.T) {
+	r := newRig(t, 1, 0)
+	piece := loseNth(false, 3)
+	r.lose = func(up bool, b []byte) bool { return piece(up, b) || datagram.TypeOf(b) == datagram.TypeRequest }
+	r.servers[0].size = 9000
+	r.start(0)
+	r.current(4 * trip)
+}
+
 func TestOnlyWhatTheOwnerWaitsForIsUrgent(t *testing.T) {
 	r := newRig(t, 1, 0)
 	s, last := r.servers[0], datagram.Type(0)
