@@ -41,7 +41,7 @@ type outcome struct {
 	used []int
 }
 
-const modelRelays = 5
+const modelRelays, living, dead = 5, 27, 13
 
 func (o overload) fleet(t *testing.T) *Fleet {
 	t.Helper()
@@ -58,7 +58,7 @@ func (o overload) fleet(t *testing.T) *Fleet {
 	}
 	p.Servers[modelRelays+1].Faults = []workload.Fault{{Span: workload.Span{From: -time.Hour, Until: time.Hour}, Do: workload.Offline}}
 	return &Fleet{
-		Plan: p, Listed: Listed{27, 13}, CheckOneIn: 1000, WithoutUDP: ByGateway,
+		Plan: p, Listed: Listed{living, dead}, CheckOneIn: 1000, WithoutUDP: ByGateway,
 		Distance: Distance{Least: 40 * time.Millisecond, Most: 150 * time.Millisecond, Loss: 0.005},
 	}
 }
@@ -66,7 +66,7 @@ func (o overload) fleet(t *testing.T) *Fleet {
 func (o overload) run(t *testing.T) (got outcome) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
-		const plannedCores, allVaults = 2 * 27, 2e6
+		const plannedCores, allVaults = 2 * living, 2e6
 		f, c := o.fleet(t), new(core)
 		p := serveAltered(t, f, nil, func(server *servercmd.Options) {
 			if server.Role == wire.Mailbox && server.Listen == f.List[modelRelays].Addr {
@@ -119,6 +119,8 @@ func (o outcome) ends() time.Duration {
 // idleLoad returns how many times the usual the standing devices sent, in datagrams and dials, in the worst run of spans that covers a beat.
 func (o outcome) idleLoad() (worst float64) {
 	const beat = 5
+	// The usual is one ask of each living mailbox in a beat. The spans before the storm are too few to measure it well.
+	usual := float64(o.Counts[Standing]*MailboxDepth*living) / (living + dead) * float64(OfferedSpan) / float64(tuning.AwayGap)
 	sent := make([]int, len(o.used)+1)
 	for what, spans := range o.Offered {
 		for span, n := range spans {
@@ -134,7 +136,7 @@ func (o outcome) idleLoad() (worst float64) {
 		return sum
 	}
 	for span := spansBefore; span+beat <= len(o.used); span++ {
-		worst = max(worst, mean(sent[span:span+beat])/mean(sent[:spansBefore]))
+		worst = max(worst, mean(sent[span:span+beat])/usual)
 	}
 	return worst
 }
