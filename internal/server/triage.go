@@ -14,6 +14,8 @@ const (
 	admitEvery = 8
 	// Those that are put off come back after leastDeferral, and up to deferralSpread more. A device waits no longer.
 	leastDeferral, deferralSpread = 3 * time.Second, time.Second
+	// A peak lasts for longestPeak at most, and ends after peakGap of calm.
+	longestPeak, peakGap = 20 * time.Second, 5 * time.Second
 	// Others take the port's reader to be behind for behindFor after it last was.
 	behindFor = 50 * time.Millisecond
 	// unknownSpan is about how many datagrams show whether the server lacks its keys.
@@ -27,6 +29,8 @@ type triage struct {
 	others   int
 	deferred int
 	calls    int // that could have been dropped
+	// The reader has been behind, with short gaps at most, from peakFrom to peakTo.
+	peakFrom, peakTo time.Duration
 
 	// unknown is the share of late datagrams whose ticket or lease was unknown, in parts of unknownSpan². lacksKeys says that it is over a quarter.
 	unknown   int
@@ -42,6 +46,19 @@ func (t *triage) noteDatagram(unknown bool) {
 	if mostly := t.unknown > unknownSpan*unknownSpan/4; mostly != t.lacksKeys.Load() {
 		t.lacksKeys.Store(mostly)
 	}
+}
+
+// atPeak reports whether the reader is behind, and has not been so for long. Later, the check-ins that were put off would themselves
+// keep it behind, by coming again and again. See journal/idle-devices-in-a-crowd.md.
+func (t *triage) atPeak(behind bool, now time.Duration) bool {
+	if !behind {
+		return false
+	}
+	if t.peakTo == 0 || now-t.peakTo > peakGap {
+		t.peakFrom = now
+	}
+	t.peakTo = now
+	return now-t.peakFrom < longestPeak
 }
 
 // wait returns how long a request's sender is to wait, or 0.

@@ -72,3 +72,15 @@ func TestAReaderThatIsBehindWithRefusalsDoesNotHoldHandshakesBack(t *testing.T) 
 		}
 	}
 }
+
+func TestCheckInsArePutOffOnlyAtAPeak(t *testing.T) {
+	var tr triage
+	for now := time.Second; now < time.Minute; now += time.Second {
+		if got, want := tr.atPeak(true, now), now <= longestPeak; got != want {
+			t.Fatalf("after %v behind, it is at a peak: %v", now, got)
+		}
+	}
+	if tr.atPeak(false, 2*time.Minute) || !tr.atPeak(true, 2*time.Minute) {
+		t.Error("a new overload is no peak, or calm is one")
+	}
+}

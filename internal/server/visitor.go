@@ -96,7 +96,7 @@ func (d *datagrams) visit(r udpserver.Request) {
 func (d *datagrams) beginWork(v *visitor, writes bool, now time.Duration) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	wait := d.triage.wait(v.request.Message, d.port.Behind())
+	wait := d.triage.wait(v.request.Message, d.triage.atPeak(d.port.Behind(), now))
 	if wait == 0 {
 		wait = d.work.begin(v.Source().Site(), v.request.Channel, writes, d.turnsFor(v.request.Message), now)
 	}
