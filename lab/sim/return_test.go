@@ -19,7 +19,7 @@ func TestAReturnStaysCheap(t *testing.T) {
 	testrun.Long(t)
 	t.Parallel()
 	countReturn(t, servers, "", "wait 4s\nexpect all agree\nwait 56s",
-		limit{"steps", 60}, limit{"envelopes sealed", 10}, limit{"envelopes opened", 20}, limit{"device commits", 4.8}, limit{"messages", 20}, limit{"bytes", 70_000})
+		limit{"steps", 54}, limit{"envelopes sealed", 10}, limit{"envelopes opened", 20}, limit{"device commits", 4.8}, limit{"messages", 20}, limit{"bytes", 70_000})
 }
 
 // In a crowd they do little else until they agree, even if one has many edits and another saves meanwhile.

@@ -35,8 +35,8 @@ func (s *Scheduler) nextWake() time.Duration {
 	add(s.saveAt, s.upkeepAt, s.checkpointAt, s.roomAt, s.downloads.KeepAt, s.rival.speak.At)
 	for _, p := range s.peers.All {
 		add(p.ConfessedAt)
-		add(p.ElsewhereAt)
 	}
+	add(s.speaker.elsewhereAt())
 	if !s.online {
 		return wake
 	}
@@ -54,7 +54,17 @@ func (s *Scheduler) nextWake() time.Duration {
 	if s.focusedUntil > s.clock.Now {
 		add(s.focusedUntil, s.idleAt())
 	}
-	add(s.speaker.answerAt, s.speaker.announceAt, s.rival.hint.At, s.speaker.holdersHintAt, s.speaker.pushAt, s.boxes.shareAt, s.downloads.PullAt, s.uploads.Deadline(), clock.After(s.serving.servedAt, gauge.TurnFor))
+	// These three only hold something back, so they matter only while it waits.
+	if len(s.speaker.greetings) > 0 {
+		add(s.speaker.answerAt)
+	}
+	if s.speaker.announce {
+		add(s.speaker.announceAt)
+	}
+	if len(s.speaker.fresh) > 0 {
+		add(s.speaker.pushAt)
+	}
+	add(s.rival.hint.At, s.speaker.holdersHintAt, s.boxes.shareAt, s.downloads.PullAt, s.uploads.Deadline(), clock.After(s.serving.servedAt, gauge.TurnFor))
 	for kind := range link.Lanes {
 		add(s.downloads.Deadlines(kind))
 		add(s.downloads.SearchDeadlines(kind)...)

@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"slices"
+	"time"
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
@@ -22,6 +23,22 @@ func (sp *speaker) mindCopies(p *peer.Peer, m peer.Delivery) {
 		p.DoubtedAt = s.clock.Now
 		s.clock.Sooner(&p.ElsewhereAt, s.links.InCrowd(tuning.LiveFor, tuning.HolderWait)) // By then a single device has usually spoken on its other paths too.
 	}
+}
+
+// elsewhereAt is when tellElsewhere must next run. Peers that have spoken at about the same time share one step.
+func (sp *speaker) elsewhereAt() (at time.Duration) {
+	var first time.Duration
+	for _, p := range sp.s.peers.All {
+		if p.ElsewhereAt > sp.s.clock.Now && (first == 0 || p.ElsewhereAt < first) {
+			first = p.ElsewhereAt
+		}
+	}
+	for _, p := range sp.s.peers.All {
+		if p.ElsewhereAt <= first+tuning.LiveFor {
+			at = max(at, p.ElsewhereAt)
+		}
+	}
+	return at
 }
 
 // tellElsewhere sends this device's statement by the paths on which such a peer has been silent since.
