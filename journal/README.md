@@ -105,6 +105,8 @@ To understand today's design, start with these:
 | | [a-mailbox-in-batches](a-mailbox-in-batches.md) | fewer system calls and commits for each datagram |
 | | [what-a-mailbox-sheds](what-a-mailbox-sheds.md) | which work an overloaded mailbox drops first |
 | | [a-storm-that-ends](a-storm-that-ends.md) | why an overload feeds itself, and what ends it in a model |
+| | [lost-ticket-keys](lost-ticket-keys.md) | who gets a handshake first when a mailbox refuses every ticket |
+| | [more-from-each-core](more-from-each-core.md) | what an ask, a read and an fsync cost a mailbox, and the floor of load 4 |
 | | [a-server-at-home](a-server-at-home.md) | a daemon that runs its vault's own server |
 | | [relay-event-loop](relay-event-loop.md) | goroutines or epoll |
 | | [mailbox-store](mailbox-store.md), [mailbox-tail](mailbox-tail.md), [mailbox-signatures](mailbox-signatures.md) | the mailbox's commit, compaction and signing |

@@ -84,6 +84,7 @@ Each of these has the argument why no program could do better, a second reading 
 
 ## Fixed
 
+- [A mailbox that had lost its ticket keys never recovered](a-mailbox-without-its-ticket-keys-never-recovers.md)
 - [A device that seldom gets its processor leaves silent servers late](a-throttled-device-leaves-silent-servers-late.md)
 - [Left edits that the random check still sees lost or missed](left-edits-that-are-still-missed.md)
 - [Peers do not fetch the left edit of a folder that has run beside its copy](peers-do-not-fetch-a-copys-left-edit.md)
