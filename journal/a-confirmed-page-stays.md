@@ -39,3 +39,14 @@ In 400 random stories that look for left edits at their end, three lost one afte
 
 At first attachments were not kept, nor other authors' pages, nor erased ones. [Each of those lost an edit](bugs/a-checkpoint-drops-a-confirmed-left-edit.md), so the rule is now the plain one: whatever is in the slot stays until it expires, unless the room is needed or the owner has made a purge final.
 Pieces of snapshots still go, and so does an attachment that the device has erased.
+
+Two devices take turns through three mailboxes in the simulator, after one attachment was left and confirmed. These are kB, as means of three seeds, with attachments dropped and kept:
+
+| Attachment | The reader's idle `sync` | The author's | A save, and its fetch |
+|---|--:|--:|--:|
+| none | 7.4, 7.4 | 7.5, 7.5 | 38, 38 |
+| 100 kB | 7.4, 7.4 | 7.5, 7.5 | 39, 40 |
+| 1 MB | 7.4, 7.4 | 7.6, 7.6 | 40, 42 |
+| 10 MB | 7.4, 7.4 | 8.8, 8.8 | 46, 67 |
+
+The larger price is the operator's: a mailbox holds an attachment for seven days, within the quota, where it held it until its author's next visit. One that is short of room is spared that, once it has turned a part away. What it adds to a pool's disks was not measured.

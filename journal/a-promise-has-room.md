@@ -28,7 +28,7 @@ Only the next part for the reader that spoke last goes ahead of the promise. Wit
 ## What can still displace a promise
 
 Word of removals, which has up to half of the quota. A reader's acts and next part, if they are larger than the spare: that takes a lowered quota, or hundreds of acts. And a restore, of the author, which forgets the positions, or of the reader, which then lacks more than was left for it.
-In each case the author still has the data, and the reader is told that it is behind.
+In each case the author still has the data, and the reader is told that it is behind. Word of removals and a reader's restore [have since been mended](bugs/word-of-removals-displaces-a-left-edit.md).
 
 ## Tests
 

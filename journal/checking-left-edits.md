@@ -90,3 +90,8 @@ They count as a limit, but not all are: in some, a peer had confirmed the edit w
 | 10616 | `false-alarm` | `past-cut` after two crossing recoveries from one backup. By reading, the alarm is true and the model lacks its cause |
 
 10160 and 10138 have [since been mended](bugs/sites-that-a-sync-forgot.md). The others are in [their own entry](bugs/seeds-of-the-left-edit-check-that-still-fail.md). Outside those seeds, seed 3153 failed `hand-over` at 87778f4f, as seed 10369 does on 0.8.0. Neither is traced.
+
+## On the real programs
+
+A harness crosses 8 ways of losing an edit's author with 19 next steps, while the mailboxes are away. At 328f477d, 1 of its 152 pairs [lost the edit](bugs/a-sweep-leaves-its-own-slot-half-read.md).
+Another follows every value through 60 turns of random events. It reported one purged value as back, which was its own mistake: the value was in another record, in the trash, at the purged one's path.

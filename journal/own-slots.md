@@ -22,3 +22,16 @@ Testers showed on the real programs that such a device then abandoned those slot
 A device that does know of its restore [is in doubt](bugs/a-peers-answer-ends-the-doubt-of-unread-slots.md) until it has read them.
 
 **The limit.** A disk that is put back whole cannot tell itself from one that was never put back. So while its mailboxes are away and a peer answers, its `sync` succeeds without the edit. It could refuse only by failing every `sync` that reaches no mailbox.
+
+## A second reading of that limit
+
+A model that wrote none of this tried to refute it. **Verdict: the first half holds, and the second does not. It is a trade, and now [a known issue](bugs/a-restored-disk-syncs-without-its-left-edit.md).**
+
+| Try | Result |
+|---|---|
+| Ask the peer | It has heard nothing since the image, or it would have the edit or a later counter |
+| Write ahead that an edit may be left | The image is from before that note too |
+| Go by the time since the last run | A device that was only switched off has the same gap |
+| Refuse less than every `sync` that reaches no mailbox | **That can be done.** A process that has read its slots since it started is not in that case, unless its memory was put back too. So a daemon could go on through an outage, and only a fresh process need refuse |
+
+The product does not take that safe side, since it would fail every daemonless `sync` without internet. That is a reason, and no proof.

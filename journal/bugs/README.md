@@ -8,6 +8,8 @@ The letter gives the kind: **L** lost data or a false "synced", **S** security, 
 
 ## Open
 
+- [A disk that is put back whole can sync without its own left edit](a-restored-disk-syncs-without-its-left-edit.md)
+- [A device that is killed just after `sync` forgets what it has promised](a-kill-erases-a-fresh-promise.md)
 - [`purge --now` takes a device's confirmed edits out of the mailboxes](a-final-purge-drops-confirmed-left-edits.md)
 - [A locked thief can end the use of a server that his device had offered](a-locked-thief-ends-an-offered-mailbox.md)
 - [A removed device can still use the server of `daemon --serve`](a-removed-device-keeps-the-home-servers-token.md)
@@ -877,6 +879,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [An app can make a vault whose paper key nobody has seen](mobile-lacks-three-options.md)
 - [Changing `--month-starts` forgot the month's traffic](month-day-forgets-the-traffic.md)
 - [`moved-from` was deleted with edits that the move could not read](moved-from-goes-with-unread-edits.md)
+- [Word of removals, or a restored reader, displaced a left edit](word-of-removals-displaces-a-left-edit.md)
 - [A sweep left a mailbox while the device was still fetching its own slot](a-sweep-leaves-its-own-slot-half-read.md)
 - [New keys beside nearly full mailboxes put left edits out of reach](new-keys-stall-on-nearly-full-mailboxes.md)
 - [A nearly full mailbox stopped taking small edits](a-nearly-full-mailbox-stops-taking-small-edits.md)

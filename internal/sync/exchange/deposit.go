@@ -178,6 +178,9 @@ func (b *Mailbox) lacksDismissalOf(m *membership.Member) bool {
 func (b *Mailbox) Room() int {
 	dismissed, taken := b.dismissed(), b.replyBytes()
 	reserved := min(len(dismissed)*letters.UrgentLimit+taken, b.Quota/2)
+	if b.promise().At != 0 { // Room that word of a removal only may need must not displace what has been called left.
+		reserved = min(reserved, spareOf(b.Quota).bytes/4)
+	}
 	for _, m := range dismissed {
 		taken += b.held[b.replyID(m.LinkDH)]
 	}

@@ -44,7 +44,8 @@ func (b *Mailbox) Honour(plan *Plan) *Plan {
 	return d.honouring[promise]
 }
 
-// promised returns the parts that have some of what a promise covers. A reader that has come or gone back since lacks more than it did.
+// promised returns the parts that have some of what a promise covers. A reader that has come since was promised nothing.
+// One that has gone back lacks more than it did, so only the pages count that were needed then.
 func (x *Exchange) promised(d *demand, promise servers.Promise) (parts []*Part) {
 	later := map[format.Hash]bool{}
 	log := x.replica.Graph().Log()
@@ -63,9 +64,12 @@ func (x *Exchange) promised(d *demand, promise servers.Promise) (parts []*Part) 
 		}
 		return promise.FilesPos != 0 && !later[p.ID]
 	}
+	wasNeeded := func(p *Part) bool {
+		return promise.From != 0 && len(p.nodes) > 0 && p.nodes[len(p.nodes)-1].Pos >= promise.From
+	}
 	for _, w := range d.wants {
 		for _, p := range w.needs {
-			if w.reader.Known <= promise.At && !w.reader.Stated.Restored && covers(p) && !slices.Contains(parts, p) {
+			if w.reader.Known <= promise.At && (!w.reader.Stated.Restored || wasNeeded(p)) && covers(p) && !slices.Contains(parts, p) {
 				parts = append(parts, p)
 			}
 		}
@@ -110,13 +114,23 @@ func (b *Mailbox) NoteWhole(w Write) {
 	if b.isCovered() && len(b.lacked(pagesOf(w.Plan.Parts))) > 0 {
 		memory.Whole.Until = min(memory.Whole.Until, memory.CoveredUntil)
 	}
-	promise.At, promise.Pos = r.Now(), r.Position()
+	promise.At, promise.Pos, promise.From = r.Now(), r.Position(), firstPos(pages)
 	if len(files) == 0 || filesFit && len(b.lacked(files)) == 0 {
 		promise.FilesPos, memory.Whole.FilesUntil = r.Position(), b.filesLastUntil(files)
 	}
 	if memory.Promise = promise; len(needed) == 0 {
 		memory.Promise = servers.Promise{}
 	}
+}
+
+// firstPos returns the lowest position in some pages, or 0.
+func firstPos(pages []*Part) (pos uint64) {
+	for _, p := range pages {
+		if len(p.nodes) > 0 && (pos == 0 || p.nodes[0].Pos < pos) {
+			pos = p.nodes[0].Pos
+		}
+	}
+	return pos
 }
 
 // filesLastUntil returns when the first of some attachments expires, or 0 if that is not known.

@@ -104,6 +104,8 @@ type Promise struct {
 	At       int64  `cbor:"1,keyasint"`
 	Pos      uint64 `cbor:"2,keyasint"`
 	FilesPos uint64 `cbor:"3,keyasint,omitempty"`
+	// From is the position of the first of those revisions that a reader lacked.
+	From uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 // Unmet is a slot whose head a stranger had sealed to others.
