@@ -130,9 +130,7 @@ func (d *device) takeNotice(p *path, at wire.Position) {
 		d.crowd.blame(p.server, errNotice)
 		return
 	}
-	if d.peers[peer].awake = true; d.depositAt != 0 {
-		p.looked = 0
-	}
+	d.peers[peer].awake = true
 	if uint32(at.Counter) <= d.counters[peer] {
 		return
 	}

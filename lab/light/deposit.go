@@ -172,15 +172,6 @@ func (d *device) readDeposits(p *path) *wire.ReadBox {
 	return read
 }
 
-// leaveStandby gives the device whose deposit is in the usual mailboxes time to fill the further ones too.
-func (d *device) leaveStandby() {
-	relieved := func(p *path) bool { return !p.standby && len(p.parts) == 0 && p.covers >= d.held.total() }
-	if !d.ownNews && d.unsent == 0 && d.anyPeer(isHere) && d.anyPeer(func(p *peer) bool { return isAway(p) && d.owes(p) }) && d.anyPath(wire.Mailbox, relieved) {
-		d.clock.Sooner(&d.depositAt, tuning.LiveFor+min(d.patience(), tuning.LiveFor))
-		d.due(d.depositAt)
-	}
-}
-
 func (d *device) checkIn(p *path, deposits, word bool) {
 	head, size := d.note(statement), headSize
 	if p.counter >= head.counter {

@@ -162,9 +162,6 @@ func (d *device) startStandby() {
 	}
 	lacks := !d.allAnswered() && (d.anyPeer(isAway) || d.due(d.roundAt+tuning.HedgeAfter))
 	d.standingBy = (lacks || d.due(d.roundAt+tuning.RoundLimit)) && (!d.crowded() || d.due(d.lateAt+tuning.CalmAfter) || d.hedgesLate())
-	if d.standingBy {
-		d.leaveStandby()
-	}
 }
 
 // hedgesLate reports whether a device that has woken to no peer has waited long enough for a crowd to go.
@@ -257,9 +254,7 @@ func (d *device) inTurn(choices []routes.Choice) []routes.Choice {
 		Now: d.clock.Now, Patience: d.patience(), Slow: d.slow(), Crowded: d.crowded(), Mustering: d.muster != nil,
 		Fetching: d.fetching(), Relayed: d.anyPath(wire.Relay, func(p *path) bool { return p.works() && !p.leased }),
 		Met: d.heard != 0, Unheard: !d.allAnswered(), Pressed: d.anyPeer(isAway), Missing: d.anyPeer(func(p *peer) bool { return p.presence != here }), Behind: d.behind(),
-		Spoilt: d.spoilt,
 	})
-	d.spoilt = false
 	for _, at := range d.ramp.Deadlines(d.patience()) {
 		d.due(at)
 	}

@@ -31,7 +31,6 @@ type talk struct {
 	greetedAt, saidAt  time.Duration
 	heard              uint32 // a bit for each peer that has spoken by a live path
 	shownOn            *path
-	spoilt             bool // a relay has brought something false, and the ramp has yet to be told
 	callAt, calledAt   time.Duration
 	late, lateAt       time.Duration // how late an answer has lately come, and when
 }
@@ -392,7 +391,6 @@ func (d *device) takePacket(p *path, m *wire.Packet) {
 	n, ok := open(&d.vault.secret, len(d.held), m.Data)
 	if !ok {
 		d.crowd.blame(p.server, errPacket)
-		d.spoilt = p.Role == wire.Relay && !d.ramp.Over()
 		return
 	} else if n.from == d.index { // A liar's replay.
 		return

@@ -66,8 +66,6 @@ type Facts struct {
 	Unheard bool
 	// Behind says that a peer has shown something that this device lacks.
 	Behind bool
-	// Spoilt says that a relay has just brought something that had to be rejected.
-	Spoilt bool
 }
 
 // Begin starts a ramp. Vaults' turns should be spread evenly.
@@ -121,9 +119,6 @@ func (r *Ramp) stepAt(f Facts) time.Duration {
 
 // doubtsFirstRelay reports whether that may be a liar, so that the second should not wait behind the mailboxes.
 func (r *Ramp) doubtsFirstRelay(f Facts) bool {
-	if f.Spoilt {
-		return true
-	}
 	if !f.Crowded && !r.rested {
 		return f.Mustering && f.Relayed && !f.Met
 	}

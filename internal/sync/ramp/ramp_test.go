@@ -57,7 +57,6 @@ func TestWhoseTurnItIs(t *testing.T) {
 		{"in a crowd its peers may be late", "R m r m", crowd(lonely, firstAlone-1), "R m r m"},
 		{"but it may be a liar", "R m r m", crowd(lonely, firstAlone), "R m R* m"},
 		{"so may the second", "R m R m", crowd(lonely, firstForAll), "R M* R m"},
-		{"one that spoils a letter has had its chance", "R m r m", crowd(Facts{Mustering: true, Relayed: true, Spoilt: true}, 0), "R m R* m"},
 		{"it has brought some", "R m r m", crowd(meeting, firstForAll-1), "R m r m"},
 		{"and may hide the others", "R m r m", crowd(meeting, firstForAll), "R m R* m"},
 		{"they have spoken, and may only be late to answer", "R m r m", crowd(Facts{Relayed: true, Met: true, Unheard: true}, firstForAll), "R m r m"},

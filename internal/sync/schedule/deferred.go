@@ -56,19 +56,6 @@ func (dp *depositor) resume() {
 	}
 }
 
-// leaveStandby follows the opening of the further mailboxes, which all of a vault's devices do at about the same time.
-// One that has left the usual ones to another's deposit gives that device time to fill these too.
-func (dp *depositor) leaveStandby() {
-	s := dp.s
-	relieved := func(l *link.Link) bool {
-		return l.Box != nil && !l.Standby && !l.Box.HasParts() &&
-			s.peers.Any(func(p *peer.Peer) bool { return s.absent(p) && s.peers.Owes(p) && l.Box.Covers(p.Known) })
-	}
-	if !s.round.hurry && !dp.ownNews && s.peers.Any(peer.IsHere) && s.links.Any(relieved) {
-		s.clock.Sooner(&dp.depositAt, tuning.LiveFor+min(s.links.Patience(), tuning.LiveFor))
-	}
-}
-
 // beginHush follows a muster that nobody has cut short. A peer that has not come is asleep, and can wait to hear that its edit has arrived.
 // Those check-ins, and the reads that they draw, would be two thirds of a mailbox's work while other vaults still wait for their edits.
 // So each device puts them off for a time of its own.

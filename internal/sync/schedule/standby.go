@@ -102,7 +102,6 @@ func (dl *dialler) startStandby() bool {
 		dl.ramp = ramp.Ramp{} // The round has to hear every mailbox before it can end.
 	}
 	dl.standingBy, dl.returning, s.clock.Again = true, false, true
-	s.boxes.leaveStandby()
 	return true
 }
 
