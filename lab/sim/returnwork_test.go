@@ -61,3 +61,28 @@ func (c returnCase) holdToLimits(t *testing.T) {
 	}
 	t.Log(all)
 }
+
+// Peers meet on the first relay. A handshake with another, which happened to be dialled first, would only delay that.
+func TestOnlyTheFirstRelayIsDialledInAnOutage(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t.Context(), 1, maxEvents, nil)
+	for _, step := range []struct {
+		script string
+		held   int
+	}{{longLists + "vault A B C\nwait 1m", 2}, {"offline all\nwait 1m", 1}, {"online all\nwait 10s", 2}} {
+		if r := w.run(step.script); r.Failure != nil {
+			t.Fatal(r.Failure)
+		}
+		for _, d := range w.devices {
+			held := 0
+			for _, l := range d.carrier.lines {
+				if d.Core.Scheduler.Holds(l.path) {
+					held++
+				}
+			}
+			if held != step.held {
+				t.Errorf("after %q, %s wants %d connections, and should want %d", step.script, d.Name, held, step.held)
+			}
+		}
+	}
+}
