@@ -1,6 +1,8 @@
 package schedule
 
 import (
+	"slices"
+
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/exchange"
@@ -18,7 +20,8 @@ type mustering struct {
 	*muster.Muster
 	s *Scheduler
 	// greeting goes to each relay as the same bytes, so that a peer opens it once.
-	greeting []byte
+	greeting  []byte
+	greetedOn []*link.Link
 	// As they were at the beginning.
 	wall   int64
 	roster format.Digest
@@ -86,12 +89,16 @@ func (m *mustering) greet(l *link.Link) {
 		s.speaker.greet(l)
 		return
 	}
-	if m.greeting == nil {
+	// Peers answer a greeting once. If they may have done so on a link that has closed since, they need a new one.
+	lost := slices.ContainsFunc(m.greetedOn, func(o *link.Link) bool { return !o.Open || o == l })
+	if m.greeting == nil || lost {
+		m.greetedOn = nil
 		s.speaker.freshen()
 		letter, nodes := m.compose()
 		s.speaker.greeting = greeting{s.clock.Now, s.replica.Statement().Counter, letter.Serial}
 		m.greeting = s.peers.Seal(letter, nodes, peer.Known(s.peers.All...)...)
 	}
+	m.greetedOn = append(m.greetedOn, l)
 	m.Relayed(s.clock.Now, l.Rank == 0)
 	s.downloads.PullAt = s.clock.Now + s.links.InCrowd(0, tuning.LiveFor) // Whoever came first sends what is missing, unasked.
 	s.links.SendTo(link.Contact{Link: l}, m.greeting)
