@@ -57,3 +57,12 @@ An earlier pair, beside other work on the same cores, had 2,284 and 25.5 before,
 
 A device without UDP never came back from an outage if its first relay was dead. Its other paths waited for that relay's dial, and only a report of its failure ended the wait.
 The simulator leaves such reports out after 20 s, so by a reading the real programs did recover. The wait now ends by its own timer: `an-outage-ends-without-udp-or-the-first-relay` failed 20 seeds of 20 before.
+
+## What the rule does not end
+
+It needs a device that knows that it is behind. So it does nothing for [a dropped notice](bugs/a-dropped-notice-waits-for-the-next-round.md), or for [six mailboxes that hide even the head](bugs/an-edit-is-late-through-the-outer-mailboxes.md). Light devices have no search, since all their edits are small.
+
+Nor does it end the tail of `fleet-servers-die-full`. In a run on a busy host, every delivery over 7 s was in one of three vaults whose five relays were all dead or lying, and which thus had only the one full mailbox.
+Going on to a sixth relay was not built: an idle reader takes up to 26 s to learn that its own are dead.
+
+The scripts of `--one-path` still fail now and then: at last count 1 of 600 on TCP, none with datagrams, and 3 with gateways, of which one was the fault above. In the one on TCP, the proof of loss was itself too large to pass, so the probes kept their slow pace.

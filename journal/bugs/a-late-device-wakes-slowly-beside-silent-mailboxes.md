@@ -12,3 +12,6 @@ State: fixed
 Neither applies after an outage, when the hunt has that job. Neither opens a path that a prompt device would not, but a crowd of wakes now opens them at 3 s, and not when it has gone.
 
 **Tests.** The scenarios `a-lagging-device-wakes-beside-silent-mailboxes` and `a-wake-beside-silent-and-stale-mailboxes` each failed 20 seeds of 20 before, and `a-lagging-device-wakes-beside-stale-mailboxes` one. Now none fails.
+
+**What is left.** The workload's worst, 13.8 s, is the length of a wake. In the one such vault that we traced, three of the first six mailboxes were silent, and three answered and lied.
+Each device took those three answers for enough, so the author left nothing in the outer mailboxes. That is [an open bug](an-edit-is-late-through-the-outer-mailboxes.md), which these fixes do not touch.
