@@ -65,4 +65,4 @@ It needs a device that knows that it is behind. So it does nothing for [a droppe
 Nor does it end the tail of `fleet-servers-die-full`. In a run on a busy host, every delivery over 7 s was in one of three vaults whose five relays were all dead or lying, and which thus had only the one full mailbox.
 Going on to a sixth relay was not built: an idle reader takes up to 26 s to learn that its own are dead.
 
-The scripts of `--one-path` still fail now and then: at last count 1 of 600 on TCP, none with datagrams, and 3 with gateways, of which one was the fault above. In the one on TCP, the proof of loss was itself too large to pass, so the probes kept their slow pace.
+Of 5,100 runs of `--one-path` on the final code, [8 are still late](bugs/the-search-for-a-path-can-be-late.md).

@@ -8,6 +8,8 @@ The letter gives the kind: **L** lost data or a false "synced", **S** security, 
 
 ## Open
 
+- [A large edit never passes a gateway, and holds up later ones](a-large-edit-never-passes-a-gateway.md)
+- [The search for the one path that works can be late](the-search-for-a-path-can-be-late.md)
 - [A disk that is put back whole can sync without its own left edit](a-restored-disk-syncs-without-its-left-edit.md)
 - [A device that is killed just after `sync` forgets what it has promised](a-kill-erases-a-fresh-promise.md)
 - [`purge --now` takes a device's confirmed edits out of the mailboxes](a-final-purge-drops-confirmed-left-edits.md)
