@@ -65,8 +65,8 @@ type Deposit struct {
 	// Stranded names the devices that last knew of no mailbox, or only of earlier ones of which too few have the edits.
 	// Such a device may need SetServers with the present list.
 	Stranded []string `json:"stranded,omitempty"`
-	// MayBeOut says that no mailbox counts, since one has word to the device that paired this one, or to its earlier keys.
-	// That device may have been removed, which puts this one out too. A sync on any other device, and then here, tells.
+	// MayBeOut says that no mailbox counts, since one has a sign that this device, its earlier keys or the device that paired it
+	// have been removed. A sync on any other device, and then here, tells.
 	MayBeOut bool `json:"may_be_out,omitempty"`
 }
 

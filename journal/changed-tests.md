@@ -1610,3 +1610,15 @@ A model that had written none of them went through those that the second readers
 | The restored keeper | `TestARestoredKeeperSignsOnlyAfterItsWaitIfNoMemberShowsAnEdition` has the old story on the real keeper | The old test never passed. It wished that the keeper would not sign, which no keeper can grant without waiting for ever on a dead server. This holds what it can do |
 | A thief's useless grant | The grant alone must leave no doubt, and with its edit exactly one | **No.** The old test wanted such an edit dropped in silence. A thief need only leave the owner's grant out to look like an honest device that had not heard of him, so no product passes both that and the rule for left edits |
 | `syncWhileTheServersAreDown` | Unchanged | It was as strict: the page says "No server answers" only where it would otherwise say "synced" |
+
+## The check of left edits, without its excuse
+
+Nobody but their writer, a model, has read these.
+
+| Test | Change | Why |
+|---|---|---|
+| The checks `left-*`, and `TestNoLeftEditIsLostOrMissed` | Stricter: `-after-delivery` is gone, and so is the list of stories that may fail | Confirmed edits now stay for their week. Only `-unknowing` is still logged |
+| The same checks | Stricter: a promise holds if its backlog lies beside the anchors | They looked for the edit's copies among the anchors alone, found none, and took the promise for void |
+| The check `false-alarm` | Looser: `past-cut` is also true of an edit that a recovery has kept | Seed 10616. That edit does apply past a cut, and the model knew only of those under a checkpoint |
+| `settle` | It removes the peers that a restored device has yet to hear, where it took all that could refill it | It follows the alarm's words, which have changed so |
+| `visit` | After a recovery it first takes the publisher's edition | So does `sync`. Without that no such `visit` could succeed now, and none would be checked |

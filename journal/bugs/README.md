@@ -10,6 +10,7 @@ The letter gives the kind: **L** lost data or a false "synced", **S** security, 
 
 - [A large edit never passes a gateway, and holds up later ones](a-large-edit-never-passes-a-gateway.md)
 - [The search for the one path that works can be late](the-search-for-a-path-can-be-late.md)
+- [A backup that skips an edition cannot find a backlog that was left there](a-skipped-edition-hides-a-backlog.md)
 - [A disk that is put back whole can sync without its own left edit](a-restored-disk-syncs-without-its-left-edit.md)
 - [A device that is killed just after `sync` forgets what it has promised](a-kill-erases-a-fresh-promise.md)
 - [`purge --now` takes a device's confirmed edits out of the mailboxes](a-final-purge-drops-confirmed-left-edits.md)
@@ -88,6 +89,7 @@ Each of these has the argument why no program could do better, a second reading 
 
 ## Fixed
 
+- [A slot dropped left pages that only seemed to be replaced](a-slot-drops-pages-that-only-seem-replaced.md)
 - [A mailbox that had lost its ticket keys never recovered](a-mailbox-without-its-ticket-keys-never-recovers.md)
 - [A device that seldom gets its processor leaves silent servers late](a-throttled-device-leaves-silent-servers-late.md)
 - [Left edits that the random check still sees lost or missed](left-edits-that-are-still-missed.md)

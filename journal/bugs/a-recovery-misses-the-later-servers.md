@@ -16,6 +16,9 @@ State: fixed
 
 The recovered device then has the doubt `sealed`. The paper key opens the head, and a second use opens what lies on the later servers.
 
+The seed itself then still failed: it backs up the recovered device, and recovers that. A backup has the copies and no sweep, so the lead was dropped with them. Such a slot is now copied again.
+Then the copy from the later servers was dropped, since its writer had a later head on the earlier ones, which opened. A head that only tells of edits no longer ends a copy. To forget all word of writers at each new lead was tried first, and did not help. The scenario is `a-backups-copy-leads-to-the-later-servers`.
+
 **What it leaves.** No slot leads on from an offer that has ended, and those of 0.8.0 lack the mark.
 
 **Test.** The scenario `a-removed-devices-backup-finds-the-later-servers`. **Cost:** about 100 bytes in each visit to an earlier list.

@@ -26,7 +26,17 @@ A roll that crosses a pairing suspends the newcomer, and leaves no such word. Th
 
 **Tests.** `a-suspended-newcomer-calls-nothing-left`, `a-second-recovery-leaves-nothing-where-the-first-has-swept`, `a-removed-devices-copy-leaves-an-edit-after-the-sweep`, `a-removed-devices-newcomer-leaves-an-edit-after-the-sweep`.
 
-**Cost.** Up to four requests of one byte, for each head that is for others, while some peer has not heard of this device. `left` gains the key `may_be_out`.
+**What a model tester broke,** on the real programs.
+
+| Story | Cause | Now | Scenario |
+|---|---|---|---|
+| A removed phone takes new keys twice, or once and then pairs a tablet | Only paired forebears and the last keys were asked after | So are all replaced keys, until another device has heard of their end | `two-steps-from-a-removed-device` |
+| A removed tablet comes out of a drawer after word of that has expired | It had no sign | A peer that knew it, and has since written for others only, is one. A forger needs a second slot, unless that peer has none in the box | `a-removed-device-finds-no-word-after-a-month` |
+| The sponsor renews, and so does the phone. The warning came, and its remedy did not end it. That was new with this fix | A device leaves word to its own earlier keys too | The sign ends once the device knows why that word is there | `a-sponsors-new-keys-oust-nobody` |
+
+A removed device that finds only expired slots, or only those of keys that it does not know, still calls its edit left. `join` hands that over.
+
+**Cost.** Up to eight requests of one byte, for each head that is for others, while some peer has not heard of this device. `left` gains the key `may_be_out`.
 
 ## A remover that reaches no mailbox
 

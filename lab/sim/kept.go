@@ -79,8 +79,7 @@ func (w *world) members() []*device {
 func (w *world) firstLacking() (*device, *promise) {
 	for _, d := range w.members() {
 		if lacked := w.lackedBy(d); len(lacked) > 0 {
-			// An edit that was never delivered is the graver loss.
-			return d, lacked[max(slices.IndexFunc(lacked, func(p *promise) bool { return !p.confirmed }), 0)]
+			return d, lacked[0]
 		}
 	}
 	return nil, nil

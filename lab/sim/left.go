@@ -33,9 +33,7 @@ type promise struct {
 	until, filesUntil int64
 	// copies has, for each mailbox that took the edit, how often that had lost its data by then.
 	copies map[*server]int
-	// confirmed says that the author has seen all of its peers hold the edit, and so had no more reason to leave it.
-	confirmed bool
-	moved     bool // a device has taken it to a new vault
+	moved  bool // a device has taken it to a new vault
 }
 
 // noteLeft records what `sync` prints: that the device's edits which some peer lacks are left.
@@ -60,7 +58,7 @@ func (w *world) noteLeft(d *device, v tally.Verdict) {
 			w.env.Logf("%s calls %s=%.20s left", d.Name, write.Path, write.Value)
 		}
 		p := w.promises[i]
-		if p.until, p.copies, p.confirmed = max(p.until, v.LeftUntil), copies, false; !v.FilesWait {
+		if p.until, p.copies = max(p.until, v.LeftUntil), copies; !v.FilesWait {
 			p.filesUntil = max(p.filesUntil, v.LeftUntil)
 		}
 	}
@@ -68,15 +66,6 @@ func (w *world) noteLeft(d *device, v tally.Verdict) {
 
 func (w *world) allPeersHold(d *device, r *model.Revision) bool {
 	return !slices.ContainsFunc(d.Core.Replica.Peers.All(), func(p *replica.Peer) bool { return !w.model.Closure(p.Frontier).Has(r) })
-}
-
-// noteConfirmed follows each step of a device. Only the author empties its slots, so no other's knowledge counts.
-func (w *world) noteConfirmed(d *device) {
-	for _, p := range w.promises {
-		if p.Device == d.Device && !p.confirmed && d.Disk.Holds.Has(p.Revision) {
-			p.confirmed = len(d.Core.Replica.Peers.All()) > 0 && w.allPeersHold(d, p.Revision)
-		}
-	}
 }
 
 // standing returns the promises whose date has not passed and whose premises hold.
@@ -99,27 +88,18 @@ func (p *promise) wiped() (wiped []*server) {
 	return wiped
 }
 
-// The checks of left edits end in one of these if the failure is of a kind that docs/security.md gives as a limit.
-const (
-	// AfterDelivery is for an edit that every peer had confirmed, and whose holders were then lost or put back.
-	AfterDelivery = "-after-delivery"
-	// Unknowing is for a sync with no mailbox in reach, beside a copy of the author that cannot know that it is one.
-	Unknowing = "-unknowing"
-)
+// Unknowing ends the name of the check if a sync has no mailbox in reach, beside a copy of the author that cannot know that it is one.
+// That is a known issue.
+const Unknowing = "-unknowing"
 
-// breach fails a check. A failure of those two kinds waits for the script's end, so that it hides no other.
+// breach fails a check. A failure of that kind waits for the script's end, so that it hides no other.
 func (w *world) breach(p *promise, check, what string) {
 	detail := fmt.Sprintf("%s %s=%.20s of %s, which was called left", what, p.Path, p.Value, w.model.Label(p.Revision))
-	switch {
-	case p.confirmed:
-		check, p.until = check+AfterDelivery, 0
-	case check == "left-missed" && w.isBeyondKnowing(p):
-		check += Unknowing
-	default:
+	if check != "left-missed" || !w.isBeyondKnowing(p) {
 		env.Fail(check, "%s", detail)
 	}
 	if w.deferred == nil {
-		w.deferred = &env.Failure{Check: check, Detail: detail}
+		w.deferred = &env.Failure{Check: check + Unknowing, Detail: detail}
 	}
 }
 

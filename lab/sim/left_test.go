@@ -16,7 +16,7 @@ func TestTheChecksOfLeftEditsFail(t *testing.T) {
 		{after: "destroy A\nkept\n", want: "left-lost"},
 		{after: "destroy A\nsettle\n", want: "left-lost"},
 		{after: "destroy A\nmove B\nkept\n", want: "left-missed"},
-		{before: delivered, after: "destroy A\nrestore B disk\nkept\n", want: "left-lost-after-delivery"},
+		{before: delivered, after: "destroy A\nrestore B disk\nkept\n", want: "left-lost"},
 		{after: "destroy A\nwait 8d\nkept\n"},
 		{after: "destroy A\nrollback m1\nkept\n"},
 	} {

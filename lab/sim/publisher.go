@@ -16,6 +16,22 @@ import (
 type publisher struct {
 	key     ed25519.PrivateKey
 	edition *serverlist.List
+	silent  bool // it answers no sync
+}
+
+// silencePublisher holds until the script's end. `follow` and `kept` still hand an edition over.
+func (l *line) silencePublisher() { l.publisher.silent = true }
+
+// askPublisher is the fetch with which a sync begins after a recovery from a backup.
+func (d *device) askPublisher() {
+	if !d.running() || d.offline || d.w.publisher.silent {
+		return
+	}
+	for _, a := range d.Core.Replica.Places.Abandoned() {
+		if a.Leads.Unfetched {
+			_ = d.follow(nil) // The backup may have the latest edition.
+		}
+	}
 }
 
 func listOf(servers []*server) *serverlist.List {
@@ -123,6 +139,7 @@ func (d *device) follow(*line) error {
 		if c.Replica.Editions.Serial() == 0 {
 			return c.Replica.SetServers(edition.Marshal())
 		}
+		defer c.Replica.Editions.Fetched(c.Replica.Now(), true, "")
 		return c.Replica.TakeEdition(edition)
 	})
 }

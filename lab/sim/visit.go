@@ -25,6 +25,7 @@ func (d *device) visit(l *line) error {
 func (d *device) syncThen(limit time.Duration, then func(*core.Core) error) error {
 	stopped := d.Core == nil
 	d.start()
+	d.askPublisher()
 	err := d.syncOnce(limit)
 	if err == nil && then != nil {
 		err = d.command(then)

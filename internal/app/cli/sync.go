@@ -132,7 +132,7 @@ func warnIfNotLeft(left *keystead.Deposit) {
 		return
 	}
 	if left.MayBeOut {
-		console.Warn("this device's edits do not count as left, since its earlier keys or the device that paired it may have been removed; sync on another device, and then here")
+		console.Warn("this device's edits do not count as left, since it, or the device that paired it, may have been removed; sync on another device, and then here")
 		return
 	}
 	next := "sync here again"

@@ -29,7 +29,7 @@ func (b *Mailbox) keepConfirmed(w Write, request *wire.CheckIn, letter *format.L
 	var pages, files []*leftPart
 	for i := range slices.Backward(b.offered) {
 		switch o := &b.offered[i]; {
-		case slices.Contains(request.Keep, partID(o.key, o.ID)) || !b.stillHolds(o) || w.Plan.hasAllOf(o):
+		case slices.Contains(request.Keep, partID(o.key, o.ID)) || !b.stillHolds(o) || w.Plan.hasAllOf(o) && !b.x.mayBeOtherBranch(o):
 		case o.HoldsChunks():
 			files = append(files, o)
 		case b.isWorthKeeping(o):
@@ -104,9 +104,10 @@ func (b *Mailbox) filesToKeep(parts []*leftPart) (kept []*leftPart) {
 
 // hasAllOf reports whether a plan has the revisions of an earlier page. A reader lacks the later ones of a chain, so if the plan's
 // pages that begin no later than that page's end are smaller than it, the readers have confirmed its start.
+// What it leaves to a supplier does not count, since that one may drop it.
 func (p *Plan) hasAllOf(o *leftPart) bool {
 	size := 0
-	for _, part := range slices.Concat(p.Parts, p.kept) {
+	for _, part := range p.Parts {
 		if part.ID == o.ID {
 			return true
 		} else if o.tops != nil && part.supersedes(o) {
@@ -114,4 +115,18 @@ func (p *Plan) hasAllOf(o *leftPart) bool {
 		}
 	}
 	return size >= int(o.Size)
+}
+
+// mayBeOtherBranch reports whether an author has used a number of a page's twice, as after a restore. Numbers then do not show what a plan has of it.
+func (x *Exchange) mayBeOtherBranch(o *leftPart) bool {
+	for author, top := range o.tops {
+		used := map[uint64]bool{}
+		for _, n := range x.replica.Graph().Chain(author) {
+			if used[n.Seq] && n.Seq <= top {
+				return true
+			}
+			used[n.Seq] = true
+		}
+	}
+	return false
 }

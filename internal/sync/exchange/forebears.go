@@ -3,10 +3,12 @@ package exchange
 import (
 	"slices"
 
+	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/peering"
 	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/servers"
 )
 
 // A removal also puts out the keys that the removed device admits without knowing of it. The remover cannot address those, and
@@ -14,14 +16,22 @@ import (
 // They cannot open it. But while it lies there, nothing that they leave is promised.
 
 // maxForebears bounds the requests that one head causes.
-const maxForebears = 4
+const maxForebears = 8
 
-// forebears returns the nearest of the devices whose removal would put this one out, as far as it knows them to be in.
+// forebears returns the nearest of the devices whose removal would put this one out, as far as the others may take them to be in.
 func (x *Exchange) forebears() (nearest []*membership.Member) {
 	roster, self := x.replica.Roster(), x.replica.Self()
 	earlier := roster.Predecessor(self.Admission)
+	others := slices.DeleteFunc(slices.Clone(x.replica.Peers.All()), func(p *replica.Peer) bool {
+		return roster.Descends(self, func(m *membership.Member) bool { return m.ID == p.ID })
+	})
+	// Keys that have only been replaced are in, for whoever has not heard of that.
+	ends := func(m *membership.Member, removal *format.Revision) bool {
+		heard := func(p *replica.Peer) bool { return x.replica.Peers.Confirmed(p, removal) }
+		return !roster.Replaces(removal, format.Cut{Device: m.ID}) || slices.ContainsFunc(others, heard)
+	}
 	roster.Descends(self, func(m *membership.Member) bool {
-		if m != self && (m.Paired() || m == earlier) {
+		if m != self && (m == earlier || !slices.ContainsFunc(m.Removals, func(removal *format.Revision) bool { return ends(m, removal) })) {
 			nearest = append(nearest, m)
 		}
 		return len(nearest) == maxForebears
@@ -46,11 +56,12 @@ func (b *Mailbox) AskAfterForebears(head Head) (requests []*wire.FetchRange) {
 	r := b.x.replica
 	unaware := func(p *replica.Peer) bool { return p.Stated.Row(r.ID()) == nil }
 	known := b.Written() != 0 && !slices.ContainsFunc(r.Peers.All(), unaware)
-	if known || !r.Self().Paired() || head.Sender != nil && (!head.Sender.Paired() || head.Sender.ID == r.ID()) {
+	if !r.Self().Paired() || head.Sender != nil && (!head.Sender.Paired() || head.Sender.ID == r.ID()) {
 		return nil
 	}
-	if b.hasDropped(head) {
-		b.memory().NoteWordToForebear(head.Slot)
+	b.noteDropped(head)
+	if known {
+		return nil
 	}
 	forebears := b.x.forebears()
 	if head.Sender == nil {
@@ -58,35 +69,62 @@ func (b *Mailbox) AskAfterForebears(head Head) (requests []*wire.FetchRange) {
 	}
 	for _, m := range forebears {
 		if m != head.Sender {
-			requests = append(requests, &wire.FetchRange{Slot: head.Slot, Part: b.replyID(m.LinkDH), Length: 1})
+			request := &wire.FetchRange{Slot: head.Slot, Part: b.replyID(m.LinkDH), Length: 1}
+			requests, b.askedAfter = append(requests, request), append(b.askedAfter, askedAfter{request, m.ID})
 		}
 	}
-	b.askedAfter = append(b.askedAfter, requests...)
 	return requests
 }
 
-// hasDropped reports whether a peer that knew this device has since written for others only, and has not been restored.
-// That is as good as such word: a roll that has crossed this device's pairing suspends it, and removes nobody.
-func (b *Mailbox) hasDropped(head Head) bool {
+// askedAfter is one of those requests.
+type askedAfter struct {
+	*wire.FetchRange
+	forebear format.DeviceID
+}
+
+// noteDropped notes a peer that knew this device, has since written for others only, and has not been restored.
+// That is as good as such word. Word of this device's own removal may have expired, and a roll that crosses a pairing leaves none.
+// A removed device can claim a peer's key at home, but only in a second slot.
+func (b *Mailbox) noteDropped(head Head) {
 	if head.Sender == nil {
-		return false
+		return
 	}
-	p, written := b.x.Peer(head.Sender.ID), b.memory().Receipt.Find(head.Slot).Counter
-	if p == nil || p.Stated.Row(b.x.replica.ID()) == nil || len(p.Copies) > 0 || head.Earlier != nil {
-		return false
+	p := b.x.Peer(head.Sender.ID)
+	if p == nil || p.Stated.Row(b.x.replica.ID()) == nil || len(p.Copies) > 0 || b.hasLanes(p) || head.Earlier != nil {
+		return
 	}
-	return written > p.Stated.Counter+b.offset(p.ID) && !peering.HasLeapt(p.Stated.Counter, written-b.offset(p.ID))
+	counter := max(b.memory().Receipt.Find(head.Slot).Counter, b.offset(p.ID)) - b.offset(p.ID)
+	if counter > p.Stated.Counter && !peering.HasLeapt(p.Stated.Counter, counter) {
+		b.memory().NoteOuster(head.Slot, p.ID, counter)
+	}
 }
 
 // TakeWordToForebear reports whether a range answers AskAfterForebears, and notes it.
 func (b *Mailbox) TakeWordToForebear(r *wire.Range) bool {
-	i := slices.IndexFunc(b.askedAfter, func(f *wire.FetchRange) bool { return f.Slot == r.Slot && f.Part == r.Part })
+	i := slices.IndexFunc(b.askedAfter, func(a askedAfter) bool { return a.Slot == r.Slot && a.Part == r.Part })
 	if i < 0 {
 		return false
 	}
-	if b.askedAfter = slices.Delete(b.askedAfter, i, i+1); len(r.Data) > 0 {
-		b.memory().NoteWordToForebear(r.Slot)
+	if len(r.Data) > 0 {
+		b.memory().NoteOuster(r.Slot, b.askedAfter[i].forebear, 0)
 		b.x.replica.Touch()
 	}
+	b.askedAfter = slices.Delete(b.askedAfter, i, i+1)
 	return true
+}
+
+// Ousts reports whether a box still has such a sign, and nothing has explained it since. A device also leaves word to its own
+// earlier keys, so the explanation is often that a sponsor has taken new ones.
+func (x *Exchange) Ousts(box wire.Name) bool {
+	memory := x.replica.Boxes.Box(box)
+	return slices.ContainsFunc(memory.Ousters, func(o servers.Ouster) bool {
+		if memory.Receipt.Find(o.Mark.Slot) != o.Mark {
+			return false
+		}
+		if o.Counter != 0 {
+			p := x.Peer(o.Device)
+			return p != nil && p.Stated.Counter < o.Counter
+		}
+		return slices.ContainsFunc(slices.Concat(x.forebears(), x.backupsWriter()), func(m *membership.Member) bool { return m.ID == o.Device })
+	})
 }

@@ -132,6 +132,7 @@ func (b *Mailbox) endSwept(in *inheritance) {
 				r.Places.NoteReached(a, tip)
 			} else {
 				r.Places.NoteAnnounced(a, box, tip)
+				r.Places.NoteAnnouncersEdition(a, o.Stated.Edition)
 			}
 		}
 		r.Places.NoteOpened(r.WriterOf(a, o.Stated.Device).LinkDH, o.Stated.Counter)

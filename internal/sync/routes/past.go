@@ -19,6 +19,8 @@ type search struct {
 	whole bool
 }
 
+func (s search) isWhole() bool { return s.whole && !s.of.Leads.Unfetched }
+
 func (m *Map) addSearches() {
 	inUse := maps.Clone(m.Boxes)
 	for _, a := range m.replica.Places.Abandoned() {
@@ -97,7 +99,7 @@ func (m *Map) HasRead(a *servers.Abandoned) (enough, all bool) {
 		return false, false
 	}
 	search := m.searches[i]
-	enough = search.whole && !slices.ContainsFunc(search.counted, func(s Site) bool { return !m.progress(a, s).Searches().Enough() })
+	enough = search.isWhole() && !slices.ContainsFunc(search.counted, func(s Site) bool { return !m.progress(a, s).Searches().Enough() })
 	// An attachment may lie in one mailbox only. Once a checkpoint has a held one, no other doubt stands for it.
 	if enough && a.Lost && !a.Enough && m.replica.Wanted.LacksAttachments() {
 		unread := func(route int) bool { return !a.IsRead(m.Routes[route].Channel) }
@@ -105,7 +107,7 @@ func (m *Map) HasRead(a *servers.Abandoned) (enough, all bool) {
 	}
 	// A backlog that the anchors tell of lies in the six of its author's edition, which is another site.
 	if slices.ContainsFunc(search.counted, func(s Site) bool { return m.restsOnWord(a, s) }) {
-		enough = enough && !slices.ContainsFunc(search.other, func(s Site) bool { return !s.Own && !m.isSearched(a, s) })
+		enough = enough && !m.replica.Places.HasSkippedAnnouncers(a) && !slices.ContainsFunc(search.other, func(s Site) bool { return !s.Own && !m.isSearched(a, s) })
 	}
 	return enough, enough && !slices.ContainsFunc(slices.Concat(search.counted, search.other), func(s Site) bool { return !m.isSearched(a, s) })
 }
@@ -138,7 +140,7 @@ func (m *Map) Owed(inRound func(*servers.Abandoned, int, *tally.Mailbox)) (place
 
 // OwesTooMany reports whether some such sites are not on the map, since there are too many or they are unknown.
 func (m *Map) OwesTooMany() bool {
-	return slices.ContainsFunc(m.ongoing(), func(s search) bool { return !s.whole && s.of.IsOwed() })
+	return slices.ContainsFunc(m.ongoing(), func(s search) bool { return !s.isWhole() && s.of.IsOwed() })
 }
 
 // chooseSearches keeps each site open until it has been searched, even if no peer is left.

@@ -87,6 +87,7 @@ func (m *Map) chooseSites(want []Choice, c Conditions) []Choice {
 			continue
 		}
 		stranded := !slices.ContainsFunc(s.six, func(route int) bool { return !c.Health[route].Failing })
+		stranded = stranded || s.anchors != nil && !s.Ended && m.isApart(s)
 		for rank, route := range s.Mailboxes {
 			switch choice := (Choice{Route: route, Rank: rank, Spare: true, Standby: true}); {
 			case !s.Counts(route) || m.replica.Places.Convicted(m.Routes[route].Server.Key):
@@ -99,6 +100,17 @@ func (m *Map) chooseSites(want []Choice, c Conditions) []Choice {
 		}
 	}
 	return want
+}
+
+// isApart reports whether a peer is on an earlier edition that has none of a site's usual mailboxes. It may skip this one,
+// and would then never learn of those. So the anchors take its backlog.
+func (m *Map) isApart(s Site) bool {
+	usual := s.six[:min(len(s.six), mailboxCount)]
+	return slices.ContainsFunc(m.places, func(p *place) bool {
+		shared := func(route int) bool { return slices.Contains(usual, route) }
+		isOn := func(peer *replica.Peer) bool { return peer.Stated.Edition <= p.serial }
+		return p.retired && p.act == nil && p.secret == s.Secret && m.anyPeer(isOn) && !slices.ContainsFunc(p.inner(), shared)
+	})
 }
 
 // isLeftHome reports whether a site is at home on the list in force, and every peer is known to have moved on from there.

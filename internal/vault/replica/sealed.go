@@ -90,7 +90,8 @@ func (r *Replica) openSealed(paper *crypt.Device, staying []*membership.Member) 
 			r.places.NoteBound()
 		}
 		// If the copies have named further servers, their writers may have later slots there.
-		if read[s] && !hasLed() && !slices.ContainsFunc(r.places.Sealed(), func(o *servers.Sealed) bool { return o.Writer == s.Writer }) {
+		// A backup has no sweep to take such a lead, so its recovery's own must find the slot again.
+		if read[s] && !hasLed() && (!r.local.Backup || !r.namesOtherServers(heads[s])) && !slices.ContainsFunc(r.places.Sealed(), func(o *servers.Sealed) bool { return o.Writer == s.Writer }) {
 			counter := heads[s].Stated.Counter
 			if s.Counter == 0 { // A slot does not show an unknown writer's counter.
 				counter = format.AllCounters
@@ -98,6 +99,10 @@ func (r *Replica) openSealed(paper *crypt.Device, staying []*membership.Member) 
 			r.places.NoteHeard(s.Writer, counter) // The recovery's own sweep must not copy the slot again.
 		}
 	}
+}
+
+func (r *Replica) namesOtherServers(head *Mail) bool {
+	return slices.ContainsFunc(head.ParsedActs, func(a *format.Revision) bool { return a.Kind == format.Servers && r.trust.Get(a.Hash) == nil })
 }
 
 // HasUnopenedFinds reports whether a sweep has stored a slot or an edit that this device cannot open. Its folder may have the only copy.

@@ -84,8 +84,8 @@ type Box struct {
 	Inherited bool `cbor:"814,keyasint,omitempty"`
 	// WordAt is when it last left word of removals there.
 	WordAt int64 `cbor:"792,keyasint,omitempty"`
-	// ToForebear has the slots with word to a device that this one descends from.
-	ToForebear []wire.Mark `cbor:"940,keyasint,omitempty"`
+	// Ousters has the signs that this device is out.
+	Ousters []Ouster `cbor:"941,keyasint,omitempty"`
 	// Earlier releases also used the keys 30 and 791.
 }
 
@@ -128,15 +128,20 @@ func (b *Box) NoteWithheld(s *wire.Slot, expiredEarly bool) bool {
 	return withheld
 }
 
-// NoteWordToForebear adds a slot to ToForebear, until it is written again.
-func (b *Box) NoteWordToForebear(slot wire.SlotID) {
-	b.ToForebear = slices.DeleteFunc(b.ToForebear, func(m wire.Mark) bool { return m.Slot == slot || b.Receipt.Find(m.Slot) != m })
-	b.ToForebear = append(b.ToForebear, b.Receipt.Find(slot))
+// Ouster is a slot which suggests that this device is out.
+type Ouster struct {
+	_    struct{} `cbor:",toarray"`
+	Mark wire.Mark
+	// Device is one from which this device descends, and for which the slot has word. If Counter is not zero, it is the peer
+	// that has written the slot for others only, with a statement of that counter.
+	Device  format.DeviceID
+	Counter uint64
 }
 
-// HasWordToForebear reports whether the mailbox still has such a slot.
-func (b *Box) HasWordToForebear() bool {
-	return slices.ContainsFunc(b.ToForebear, func(m wire.Mark) bool { return m.Counter != 0 && b.Receipt.Find(m.Slot) == m })
+// NoteOuster adds one, until its slot is written again.
+func (b *Box) NoteOuster(slot wire.SlotID, device format.DeviceID, counter uint64) {
+	one := Ouster{Mark: b.Receipt.Find(slot), Device: device, Counter: counter}
+	b.Ousters = append(slices.DeleteFunc(b.Ousters, func(o Ouster) bool { return o == one || b.Receipt.Find(o.Mark.Slot) != o.Mark }), one)
 }
 
 // ForeignReceipt is a peer's receipt that shows more than ours. Our next one must cover it.

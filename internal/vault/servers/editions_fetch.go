@@ -6,6 +6,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/vault/peers"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // This file says when to ask the publisher and the servers.
@@ -74,6 +75,10 @@ func (el *Editions) Fetched(began int64, succeeded bool, validator string) {
 	wait := el.Servers().RefreshEvery()
 	if succeeded {
 		el.current.Validator = validator
+		for _, a := range el.visits.Abandoned {
+			el.local.Tx.MarkIf(a.Leads.Unfetched, txn.State|txn.Upkeep)
+			a.Leads.Unfetched = false
+		}
 	} else {
 		began, wait = el.local.Wall, min(wait, refetchAfter) // or one that hangs would be tried with no pause
 	}

@@ -36,6 +36,20 @@ func (pl *Places) NoteAnnounced(a *Abandoned, box wire.Name, tip format.Ref) {
 	}
 }
 
+// NoteAnnouncersEdition takes the edition that the writer of such a slot has stated.
+func (pl *Places) NoteAnnouncersEdition(a *Abandoned, serial uint64) {
+	if serial != 0 && !slices.Contains(a.AnnouncedOn, serial) && len(a.AnnouncedOn) < maxAnnounced {
+		a.AnnouncedOn = append(a.AnnouncedOn, serial)
+	}
+}
+
+// HasSkippedAnnouncers reports whether one of those is unknown here. Its mailboxes then cannot be named.
+func (pl *Places) HasSkippedAnnouncers(a *Abandoned) bool {
+	return slices.ContainsFunc(a.AnnouncedOn, func(serial uint64) bool {
+		return !slices.ContainsFunc(pl.editions.Current().Kept, func(k Edition) bool { return k.List.Serial == serial })
+	})
+}
+
 // NoteReached follows a deposit that had all that its writer had left. The writer's word elsewhere tells of no more.
 func (pl *Places) NoteReached(a *Abandoned, tip format.Ref) {
 	below := func(t format.Ref) bool { return t.Author == tip.Author && t.Seq <= tip.Seq }
@@ -54,4 +68,12 @@ func (a *Abandoned) Announces(box wire.Name, hasCome func(format.Ref) bool) (doe
 		}
 	}
 	return does, may
+}
+
+// hasAnnounced reports whether a writer has such a slot. a may be nil.
+func (pl *Places) hasAnnounced(a *Abandoned, writer format.Digest) bool {
+	return a != nil && slices.ContainsFunc(a.Announced, func(o Announcement) bool {
+		m := pl.trust.Roster().Get(o.Tip.Author)
+		return m != nil && format.NameOfWriter(m.LinkDH) == writer
+	})
 }

@@ -197,6 +197,9 @@ func (pl *Places) SettleWord(handedOver bool) (news bool) {
 			// A removed writer now finds word of that in the mailboxes, so nothing that it leaves later is promised. This device
 			// will not read it, and a newcomer must not wait for that. But a copy of its own may be of a later deposit.
 			copied := slices.ContainsFunc(f.Copies, func(s *Sealed) bool { return format.NameOfWriter(s.Writer) == o.Key })
+			if copied && pl.hasAnnounced(a, o.Key) { // The copy may have what that deposit only told of.
+				continue
+			}
 			if o.Day = pl.today(); a != nil && !copied && !pl.isSuspended(o.Key) {
 				o.Counter = format.AllCounters
 			}

@@ -21,6 +21,8 @@ type Leads struct {
 	// Edition is the latest that a writer has stated, of the list that the act EditionOf has set.
 	Edition   uint64      `cbor:"3,keyasint,omitempty"`
 	EditionOf format.Hash `cbor:"4,keyasint,omitzero"`
+	// Unfetched says that the publisher has not answered since a recovery from a backup. No slot need say that the vault has moved on by an edition.
+	Unfetched bool `cbor:"5,keyasint,omitempty"`
 }
 
 // Lead is the site at home of a list or an offer. Whatever was called left lies there, and the whole list would be too large to keep.
@@ -73,6 +75,13 @@ func (pl *Places) FollowEdition(s *format.SignedStatement) {
 	if acts, _ := pl.trust.PinnedLists(1); pl.peers.Confirmed(peers.Asker(s, nil), acts[0]) {
 		a.Leads.Edition, a.Leads.EditionOf = s.Edition, acts[0].Hash
 		pl.reopen(a)
+	}
+}
+
+// AwaitPublisher follows a recovery from a backup.
+func (pl *Places) AwaitPublisher() {
+	if fetch, follows := pl.editions.Fetch(); follows && len(fetch.URLs) > 0 && pl.sweep() != nil {
+		pl.sweep().Leads.Unfetched = true
 	}
 }
 

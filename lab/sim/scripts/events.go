@@ -108,6 +108,9 @@ func (h *household) rescues() {
 	}
 	h.try("destroy", strings.Join(lost, ","))
 	h.here = append(slices.DeleteFunc(slices.Clone(h.here), func(d string) bool { return slices.Contains(lost, d) }), n)
+	if h.site == published && len(h.devices)%2 == 0 { // It draws no number, so that each seed keeps its story.
+		h.try("silence-publisher")
+	}
 	h.try("rescue", writer, n, others, "file")
 	if h.try("stop", n); h.IntN(3) > 0 {
 		h.visit(n)

@@ -31,7 +31,7 @@ export async function syncNow() {
         : "Some of your servers cannot be reached."),
     unheard.length > 0 && `No word from ${quoted(unheard)}: edits made there may be missing here.`,
     left?.may_be_out &&
-      "The device that paired this one may have been removed, so this one's edits may not be read. Sync on another device, and then here.",
+      "This device, or the one that paired it, may have been removed, so its edits may not be read. Sync on another device, and then here.",
     left &&
       !left.may_be_out &&
       left.mailboxes < left.needed &&

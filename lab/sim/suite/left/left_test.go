@@ -15,9 +15,6 @@ import (
 // A change to the generator writes other stories, and may meet an open bug: journal/checking-left-edits.md says what to do then.
 const stories = 100
 
-// open are the stories that meet an open bug, with the script in lab/sim/known that shows it.
-var open = map[uint64]string{}
-
 func TestNoLeftEditIsLostOrMissed(t *testing.T) {
 	testrun.Long(t)
 	debug.SetGCPercent(800) // The heap is tiny, so the default collects without pause.
@@ -26,10 +23,8 @@ func TestNoLeftEditIsLostOrMissed(t *testing.T) {
 			t.Parallel()
 			switch failure := sim.Run(t.Context(), scripts.Left(seed), seed, nil).Failure; {
 			case failure == nil:
-			case strings.HasSuffix(failure.Check, sim.AfterDelivery) || strings.HasSuffix(failure.Check, sim.Unknowing):
-				t.Logf("every other check has passed, and it meets a limit: %v", failure)
-			case open[seed] != "" && failure.Check == "left-doubted":
-				t.Logf("it meets the open bug of %s.txt: %v", open[seed], failure)
+			case strings.HasSuffix(failure.Check, sim.Unknowing):
+				t.Logf("every other check has passed, and it meets a known issue: %v", failure)
 			default:
 				t.Errorf("%v\nreplay: keystead-lab sim --left --seed %d", failure, seed)
 			}
