@@ -1622,3 +1622,8 @@ Nobody but their writer, a model, has read these.
 | The check `false-alarm` | Looser: `past-cut` is also true of an edit that a recovery has kept | Seed 10616. That edit does apply past a cut, and the model knew only of those under a checkpoint |
 | `settle` | It removes the peers that a restored device has yet to hear, where it took all that could refill it | It follows the alarm's words, which have changed so |
 | `visit` | After a recovery it first takes the publisher's edition | So does `sync`. Without that no such `visit` could succeed now, and none would be checked |
+
+## A lease that is taken ahead
+
+`TestUpToDateCannotBeReflected` needs two devices at one counter, which its set-up had by luck until [leases were taken sooner](what-a-step-costs.md). `newReplying` now has one device count past the other first. No assertion changed, and nobody else has read this yet.
+`TestAReturnStaysCheap` is tighter: 4.8 commits for 6, and 54 steps for 60.
