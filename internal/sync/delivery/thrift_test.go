@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/proto/datagram"
 	"keystead.example/keystead/internal/proto/wire"
 )
@@ -82,6 +83,19 @@ func TestPortsThatCloseTogetherAreFound(t *testing.T) {
 			r.current(limit)
 		}
 	}
+}
+
+func TestFourClosedPortsOfSixAreFoundWithinThePromise(t *testing.T) {
+	r, mailboxes, _ := watching(t, 0)
+	for _, s := range mailboxes[:4] {
+		s.deaf = true
+		s.counter++
+	}
+	var late error
+	if took := r.current(time.Hour); took > promise {
+		late = fmt.Errorf("it took %v", took)
+	}
+	knownbug.Shows(t, "ports-that-close-together-pass-for-a-crowd", late)
 }
 
 func TestAsksThatAreLostTogetherByChanceAreRepeated(t *testing.T) {
