@@ -106,6 +106,7 @@ To understand today's design, start with these:
 | | [a-mailbox-in-batches](a-mailbox-in-batches.md) | fewer system calls and commits for each datagram |
 | | [what-a-mailbox-sheds](what-a-mailbox-sheds.md) | which work an overloaded mailbox drops first |
 | | [a-storm-that-ends](a-storm-that-ends.md) | why an overload feeds itself, and what ends it in a model |
+| | [idle-devices-in-a-crowd](idle-devices-in-a-crowd.md) | why a late mailbox is sent no more, and what that costs |
 | | [lost-ticket-keys](lost-ticket-keys.md) | who gets a handshake first when a mailbox refuses every ticket |
 | | [more-from-each-core](more-from-each-core.md) | what an ask, a read and an fsync cost a mailbox, and the floor of load 4 |
 | | [a-server-at-home](a-server-at-home.md) | a daemon that runs its vault's own server |

@@ -25,6 +25,7 @@ The letter gives the kind: **L** lost data or a false "synced", **S** security, 
 - [Beside a hung mailbox, `sync` ended before it met a stranger](W2-a-short-sync-never-meets-a-stranger.md)
 - [A program started by `run` no longer ignores the signals that its caller ignored](W8-run-resets-ignored-signals.md)
 - [A crowd is still late when most servers die, and collapses on a starved host](a-crowd-is-late-or-collapses.md)
+- [Ports that close together pass for a crowd](ports-that-close-together-pass-for-a-crowd.md)
 - [A notice that a mailbox drops is not made up until the next round](a-dropped-notice-waits-for-the-next-round.md)
 - [A removed device's late edit can still apply, and is then in doubt](a-late-edit-can-still-apply.md)
 - [Damage to both copies of an act or a seal cost more than was in them](a-lost-sector-can-cost-a-sole-device-more.md)
@@ -89,6 +90,7 @@ Each of these has the argument why no program could do better, a second reading 
 
 ## Fixed
 
+- [Idle devices kept a mailbox overloaded](idle-devices-keep-a-mailbox-overloaded.md)
 - [A slot dropped left pages that only seemed to be replaced](a-slot-drops-pages-that-only-seem-replaced.md)
 - [A mailbox that had lost its ticket keys never recovered](a-mailbox-without-its-ticket-keys-never-recovers.md)
 - [A device that seldom gets its processor leaves silent servers late](a-throttled-device-leaves-silent-servers-late.md)
