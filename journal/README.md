@@ -79,6 +79,7 @@ To understand today's design, start with these:
 | | [a-return-cost-twice-as-much](a-return-cost-twice-as-much.md) | a slower return of a crowd, and the handshakes that began it too early |
 | | [paths-are-judged-by-delivery](paths-are-judged-by-delivery.md) | how a device that gets nothing finds the one path that works, without feeding a crowd |
 | | [starved-devices](starved-devices.md) | why the timeouts' clock stands still on a starved device, and what each change gains alone |
+| | [what-a-return-sends](what-a-return-sends.md) | whom each message of a return serves, and why the slowest vaults finish with the crowd |
 | | [what-a-step-costs](what-a-step-costs.md) | where a returning device's time goes, and the little that fewer commits and steps gain |
 | | [floors](floors.md) ‡ | costs that we took for floors; **overturned** by crowd and datagrams |
 | | [jams](jams.md) ‡ | where a slow link's bytes went, and why an act now crosses it once |

@@ -90,6 +90,8 @@ Each of these has the argument why no program could do better, a second reading 
 
 ## Fixed
 
+- [A muster's greeting was answered on a relay that its sender had left](a-greeting-is-answered-on-a-closed-relay.md)
+- [After an outage, an author that was awake was taken for a sleeper](an-awake-author-is-taken-for-a-sleeper.md)
 - [Idle devices kept a mailbox overloaded](idle-devices-keep-a-mailbox-overloaded.md)
 - [A slot dropped left pages that only seemed to be replaced](a-slot-drops-pages-that-only-seem-replaced.md)
 - [A mailbox that had lost its ticket keys never recovered](a-mailbox-without-its-ticket-keys-never-recovers.md)
