@@ -362,9 +362,16 @@ func testTheOldStoreStaysWithAnEditThatWasNotMoved(t *testing.T) {
 	w.ok(a.ReplacePaperKeyAnyway(w.context(a), passphrase, func(string) error { return nil }))
 	w.reopen(a)
 	a.Connect()
-	w.converge(a, w.pair(a, w.blank(), "b"))
+	b := w.pair(a, w.blank(), "b")
+	w.converge(a, b)
 	if w.reopen(a); w.status(a).OldStore == "" {
 		t.Fatal("the last copy of an edit is deleted")
+	}
+	a.Connect()
+	w.converge(a, b)
+	w.replace(a)
+	if _, err := os.Stat(filepath.Join(w.leftBy(a).Dir, "moved-from", "vault.db")); err != nil {
+		t.Fatalf("a second move deletes the last copy of an edit: %v", err)
 	}
 	if w.ok(a.ForgetPurged()); w.status(a).OldStore != "" {
 		t.Fatal("a final purge leaves the old store")

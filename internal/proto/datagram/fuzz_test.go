@@ -81,3 +81,25 @@ func FuzzDowns(f *testing.F) {
 		}
 	})
 }
+
+// Refusals are not sealed, and count only with a try's ID, which no fuzzer would guess.
+func FuzzRefusals(f *testing.F) {
+	for _, kind := range []Type{TypeRefused, TypeCrowded, TypeReply} {
+		f.Add(byte(kind), byte(len(TryID{})), []byte{})
+		f.Add(byte(kind), byte(len(TryID{})), []byte{0})
+		f.Add(byte(kind), byte(8), []byte{})
+	}
+	f.Fuzz(func(t *testing.T, kind, kept byte, rest []byte) {
+		e := newEnds()
+		x := e.begin(&wire.Ping{})
+		reply, _ := e.try(x, 0)
+		b, ticket := append(append([]byte{kind}, reply.Try[:min(int(kept), len(reply.Try))]...), rest...), e.ticket
+		refuses := (Type(kind) == TypeRefused || Type(kind) == TypeCrowded) && bytes.Equal(b[1:], reply.Try[:])
+		if p, ok := x.Take(b); ok != refuses || p.Refused != refuses || p.Crowded != (refuses && Type(kind) == TypeCrowded) {
+			t.Errorf("%x gave %+v, %v", b, p, ok)
+		}
+		if _, again := x.Take(b); again || e.ticket != ticket || takeAll(x, e.send(reply, &wire.Pong{})...).Answer == nil {
+			t.Errorf("%x counted twice, changed the ticket, or kept the true answer out", b)
+		}
+	})
+}

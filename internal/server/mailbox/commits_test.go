@@ -7,6 +7,10 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"keystead.example/keystead/internal/host/udpport"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/lab/udpclient"
 )
 
 func TestAMailboxThatIsBehindCommitsAQuarterAsOftenAndALoneWriterNeverWaits(t *testing.T) {
@@ -43,4 +47,24 @@ func TestAMailboxThatIsBehindCommitsAQuarterAsOftenAndALoneWriterNeverWaits(t *t
 			}
 		})
 	}
+}
+
+// behindPort says that its reader is always behind.
+type behindPort struct{ udpport.Port }
+
+func (behindPort) Behind() bool { return true }
+
+func TestCommitsLearnThatTheReaderIsBehind(t *testing.T) {
+	s := open(t, newDisk(vfs.NewMem()), Config{WakeCache: 1})
+	if s.Serve(client{box: testBox}, deposit(testBox, 1, 1, 100)); s.store.small.strained.Load() {
+		t.Fatal("a calm mailbox is strained")
+	}
+	udp, err := udpclient.Dial(t.Context(), listenBy(t, s, func(port udpport.Port) udpport.Port { return behindPort{port} }), testBox)
+	must(t, err)
+	defer udp.Close()
+	eventually(t, "a read from the disk, which commits nothing, leaves word of the strain", func() bool {
+		_, err := udp.Request(&wire.ReadBox{})
+		must(t, err)
+		return s.store.small.strained.Load()
+	})
 }

@@ -83,6 +83,10 @@ func TestNoCrowdConvictsAnHonestMailbox(t *testing.T) {
 
 // listen puts s behind a server that takes connections and datagrams.
 func listen(t *testing.T, s *Service) wire.Server {
+	return listenBy(t, s, func(port udpport.Port) udpport.Port { return port })
+}
+
+func listenBy(t *testing.T, s *Service, wrap func(udpport.Port) udpport.Port) wire.Server {
 	srv, err := server.New(server.Config{Key: serverKey, Handler: s})
 	must(t, err)
 	t.Cleanup(func() { _ = srv.Close() })
@@ -96,7 +100,7 @@ func listen(t *testing.T, s *Service) wire.Server {
 			must(t, ln.Close())
 			return false
 		}
-		srv.ServeDatagrams(port, t.TempDir())
+		srv.ServeDatagrams(wrap(port), t.TempDir())
 		go func() { _ = srv.Serve(ln) }()
 		return true
 	})
