@@ -1627,3 +1627,28 @@ Nobody but their writer, a model, has read these.
 
 `TestUpToDateCannotBeReflected` needs two devices at one counter, which its set-up had by luck until [leases were taken sooner](what-a-step-costs.md). `newReplying` now has one device count past the other first. No assertion changed, and nobody else has read this yet.
 `TestAReturnStaysCheap` is tighter: 4.8 commits for 6, and 54 steps for 60.
+
+## A second reading of the changes since 328f477d
+
+A model that had written none of them read every change to a test, scenario, checker or planted bug that existed at 328f477d. Nobody has read what it changed in turn.
+
+| Test | As strict as before? | What was done |
+|---|---|---|
+| `a-crowd-uses-the-third-relay-in-time`, once `slow-to-use-the-third-relay` | **No.** It went from 200 seeds to 20, all of which pass without the fix. That code fails 19 of 200, from seed 42 on | It is a rare race now, with 150 seeds, of which 11 fail without the fix. All 200 passed with it, once |
+| Five other scripts that left `known` | **No.** They went from between 3 and 20 seeds to one, though that one fails without the fixes | Each is a race now, with 20 seeds |
+| `TestTheOldStoreStaysWithAnEditThatWasNotMoved` | **No.** It dropped the second move. Its successor has none after every peer has confirmed the first | It moves again at that point, and wants the first store kept |
+| `crossed-removals-leave-one-doubt-that-can-be-ended` | **No**, by design, as told above | Left |
+| The check `false-alarm`, for `past-cut` | **No.** It also accepts an edit that a recovery has kept. The model checks each such keep, and the old form fails seed 10616 | Left |
+| The check `false-alarm`, for a forgotten removal; the checks `left-*` and their 100 stories | Stricter. Two excuses are gone and one is narrower. The seeds are the same, but half of the rescues with a publisher now silence it | |
+| `settle` and `visit` | Yes. `settle` asks the product whom a restored device awaits, but must still end that wait. `visit` fetches an edition only where `sync` would | |
+| `TestUpToDateCannotBeReflected` | Yes. It still stops unless the two statements are alike | |
+| `TestALargeEditPassesMailboxesThatAnswerOnlyDatagrams` | Stricter: 30 s as before, no expected failure, and one more case. Its set-up now reopens the reader, and it passes without that too | |
+| `TestAPassCountsForATurnAtMostAndAPauseCountsAgain` | Yes, with one more field checked | |
+| The planted bugs' control | Yes. `suite` makes each run that it skips, and a simulator's failure counts as a catch only if that run passes with no bug | |
+| `.ci/run` | Yes. It has the same steps and timeouts, in another order | |
+| `TestAReturnStaysCheap`, `roll`, `roll_named`, `unapproved_offline`, `supplier-has-not-heard-from-the-saver`, the thief's useless grant | Stricter | |
+| The rigs, benchmarks and light devices, and the tests of `udpport`, triage and memory | Yes. They follow the product, and no assertion was dropped | |
+
+It also undid 21 lines, one at a time, of the fixes for [lost ticket keys](lost-ticket-keys.md) and for [strained commits](more-from-each-core.md). Their tests caught 15, among them each fix's central rule.
+The other six were not caught by the tests of tickets, crowds and refusals in their packages: saying and reading `keystead-r`, noticing the queue, telling of it by `0x3a`, sparing urgent requests, and telling the commits that the reader is behind. Four new tests catch all six.
+No fuzzer could guess a try's ID, so none reached a refusal of either type. `FuzzRefusals` does.
