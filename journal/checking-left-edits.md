@@ -93,5 +93,5 @@ They count as a limit, but not all are: in some, a peer had confirmed the edit w
 
 ## On the real programs
 
-A harness crosses 8 ways of losing an edit's author with 19 next steps, while the mailboxes are away. At 328f477d, 1 of its 152 pairs [lost the edit](bugs/a-sweep-leaves-its-own-slot-half-read.md).
-Another follows every value through 60 turns of random events. It reported one purged value as back, which was its own mistake: the value was in another record, in the trash, at the purged one's path.
+A harness crosses 8 ways of losing an edit's author with 19 next steps, while the mailboxes are away. At 328f477d, 1 of its 152 pairs [lost the edit](bugs/a-sweep-leaves-its-own-slot-half-read.md). At 796b1248, with that mended, none did.
+Another follows every value through 60 turns of random events. In 12 runs before and 5 after, it lost none. It reported one purged value as back, which was its own mistake: the value was in another record, in the trash, at the purged one's path.

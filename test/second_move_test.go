@@ -1,12 +1,22 @@
 package keystead_test
 
 import (
+	"bytes"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/knownbug"
+	"keystead.example/keystead/internal/proto/serverlist"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/server/servercmd"
 )
 
 func TestLaterMovesKeepTheStoreWithAnUnreadEdit(t *testing.T) {
@@ -63,6 +73,73 @@ func TestASecondMoveDeletesAStoreWithNothingUnread(t *testing.T) {
 		w.replace(d)
 		_, err := os.Stat(filepath.Join(w.leftBy(d).Dir, "moved-from"))
 		w.is(err, os.ErrNotExist)
+	})
+}
+
+func TestAMoveKeepsAnEditThatOnlyASweepHasFound(t *testing.T) {
+	for _, doubt := range []keystead.DoubtReason{keystead.DoubtNoKey, keystead.DoubtSealed} {
+		subtest(t, string(doubt), func(t *testing.T) {
+			w := newWorld(t, 1, 1)
+			all := w.fleet(3)
+			laptop, phone := all[0], all[1]
+			var backup bytes.Buffer
+			w.ok(errors.Join(laptop.Backup(&backup), all[2].Close()))
+			if doubt == keystead.DoubtSealed {
+				w.ok(laptop.RenewAnyway("", passphrase))
+				w.converge(laptop, phone)
+			}
+			w.ok(errors.Join(laptop.Close(), phone.RemoveDevice("d2")))
+			w.leaveNews(phone)
+
+			recovered := func(d *device, from io.Reader) {
+				var err error
+				d.Vault, err = keystead.Recover(w.context(d), d.options, vouched(keystead.Recovery{PaperKey: w.paper, Name: filepath.Base(d.options.Dir), Passphrase: passphrase}), from)
+				w.ok(err)
+			}
+			mover, copied := w.blank(), w.blank()
+			recovered(mover, &backup)
+			mover.Connect()
+			w.eventually("the sweep has found the edit", func() bool {
+				_ = mover.Sync(w.context(mover))
+				return slices.ContainsFunc(w.status(mover).Doubts, func(d keystead.Doubt) bool { return d.Reason == doubt })
+			})
+			w.ok(mover.ReplacePaperKeyAnyway(w.context(mover), passphrase, func(string) error { return nil }))
+			w.reopen(mover)
+			mover.Connect()
+			w.converge(mover, w.pair(mover, w.blank(), "second"))
+			w.reopen(mover)
+
+			w.ok(os.CopyFS(copied.options.Dir, os.DirFS(w.leftBy(mover).Dir)))
+			recovered(copied, nil)
+			if held := w.heldTexts(copied); !slices.ContainsFunc(held, func(text string) bool { return strings.HasPrefix(text, "bank password new ") }) {
+				t.Errorf("the old paper key finds %q", held)
+			}
+		})
+	}
+}
+
+func TestADeviceThatMissesAMoveCallsNothingLeft(t *testing.T) {
+	subtest(t, "for eight days", func(t *testing.T) {
+		w, passed := &world{TB: t}, new(atomic.Int64)
+		now := func() time.Time { return time.Now().Add(time.Duration(passed.Load())) }
+		options := servercmd.Options{Role: wire.Mailbox, Now: now}
+		w.list = (&serverlist.List{Serial: 1, Relays: []wire.Server{w.serve(wire.Relay)}, Mailboxes: []wire.Server{w.serveWith(options)}}).Marshal()
+		laptop, tablet := w.takingTurns()
+		w.ok(tablet.Close())
+		w.replace(laptop)
+		w.ok(laptop.Close())
+		passed.Store(int64(8 * 24 * time.Hour))
+		tablet.options.Now = now
+		w.reopen(tablet)
+		_ = tablet.Sync(w.context(tablet))
+		var wrong error
+		if _, err := tablet.Put(keystead.Change{Path: "mail", Set: map[string]string{"password": "unseen"}}); err == nil {
+			_ = tablet.Sync(w.context(tablet))
+			if left := tablet.LastSync().Left; left != nil && left.Mailboxes >= left.Needed {
+				wrong = errors.New("an edit is called left in a vault that every other device has left")
+			}
+		}
+		knownbug.Shows(t, "a-device-that-misses-a-move-calls-an-edit-left", wrong)
 	})
 }
 

@@ -8,6 +8,7 @@ The letter gives the kind: **L** lost data or a false "synced", **S** security, 
 
 ## Open
 
+- [A device that misses a move for a week calls its edits left](a-device-that-misses-a-move-calls-an-edit-left.md)
 - [A large edit never passes a gateway, and holds up later ones](a-large-edit-never-passes-a-gateway.md)
 - [The search for the one path that works can be late](the-search-for-a-path-can-be-late.md)
 - [A backup that skips an edition cannot find a backlog that was left there](a-skipped-edition-hides-a-backlog.md)

@@ -16,6 +16,8 @@ State: fixed
 
 Those scenarios failed 10, 10, 5 and 6, 9, and 6 seeds of 10 before. The tester's script passes in its three forms.
 
+**What a tester found beside it.** Whether a plan had all of an earlier page was judged by size. If one reader had confirmed that page's start, and its rest was regrouped with later edits, the page went, and its first edits with it. That took only plain turns of three devices. Now only the page's own ID, worked out from the plan, lets it go. `TestRegroupingDropsNoConfirmedEdit` failed in at least 9 of its 16 alignments before.
+
 **Cost.** [The design](../a-confirmed-page-stays.md#attachments-other-authors-and-checkpoints) has the bytes. A purged value may lie in a mailbox for the rest of its seven days, as the manual already said. If every disk that had the purge is put back, the record can return with the other left edits.
 Two last devices that remove each other can have the doubt `sealed`.
 

@@ -10,13 +10,15 @@ By reading, a change of passphrase after one that was cut short deleted the stor
 
 **Cause.** A folder had room for one `moved-from`, and only the move that waits looked at its mark.
 
-**Fix** (`driver/oldstore.go`). One function says whether a left store may go. If it may not, it moves inside the next one, as `moved-from/moved-from`. Changes of passphrase and keystore reach each. A marked store that has a grant for the paper key alone keeps all its grants, so a copy of it can be recovered.
+**Fix** (`driver/oldstore.go`). One function says whether a left store may go. If it may not, it moves inside the next one, as `moved-from/moved-from`. Changes of passphrase and keystore reach each. A marked store keeps all its grants, so a copy of it can be recovered.
 
 | Not chosen | Why |
 |---|---|
 | Refuse every move until `purge --now` | A thief can cause an unreadable edit, and `--no-sync` is for the hour after a theft |
 | Keep the first store, and not the second | The second is the net under a fault of its own move |
 
-**Cost.** Each later move adds a store until `purge --now`, and purged values stay that long. The old paper key opens all of a marked store, where it opened the keys that lead back from the unread edit's.
+**What a tester broke.** The first fix missed edits that a sweep had found. With the doubt `sealed` the store was not marked, and was deleted at the first pairing. With `no-key` it lost its grants, since the one for the paper key alone was not in its history. `TestAMoveKeepsAnEditThatOnlyASweepHasFound` has both.
+
+**Cost.** Each later move adds a store until `purge --now`, and purged values stay that long. The old paper key opens all of a marked store, and a thief can cause the mark.
 
 **Tests.** `TestLaterMovesKeepTheStoreWithAnUnreadEdit` replaces the test that was expected to fail, for all three kinds of move. It reads the edit with the old paper key, and fails if the grants are taken out. The stores' suite moves twice.

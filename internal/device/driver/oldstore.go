@@ -41,7 +41,7 @@ var unmovedKey = []byte("left with unread edits")
 // noteUnmoved puts that mark in the store that is being left, where it outlasts any change of the next one. It needs the lock.
 func (d *Driver) noteUnmoved() error {
 	mark := kv.Write{Table: kv.Meta, Key: unmovedKey}
-	if unread := d.core.Replica.Reporter.Unread(); unread.Unreadable > unread.Absent {
+	if unread := d.core.Replica.Reporter.Unread(); unread.Unreadable > unread.Absent || d.core.Replica.HasUnopenedFinds() {
 		mark.Value = []byte{1}
 	}
 	return d.store.Commit([]kv.Write{mark})
@@ -129,10 +129,10 @@ func (d *Driver) guardOldStore(recovered bool) error {
 // shutOutPaper leaves a marked store whole. Only a recovery can read its unmoved edits, and that takes no store which lacks a grant.
 func shutOutPaper(disk kv.Disk) (writes []kv.Write, sealed [][]byte, err error) {
 	mark, err := disk.Get(kv.Meta, unmovedKey)
-	if err != nil {
+	if err != nil || mark != nil {
 		return nil, nil, err
 	}
-	return keys.ShutOutPaper(disk, mark != nil)
+	return keys.ShutOutPaper(disk)
 }
 
 // changeOldStoresPassphrase fails if a vault that was left would still open with the old passphrase. It needs the lock.

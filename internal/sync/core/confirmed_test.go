@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -29,6 +30,32 @@ func afterAPurge(t *testing.T, final bool) (edit, purged bool) {
 	turns(d)
 	turns(images)
 	return images[0].has("bank") && images[1].has("bank"), images[0].has("junk") || images[1].has("junk")
+}
+
+// A reader confirms the start of a page, whose rest is then regrouped with later edits.
+func TestRegroupingDropsNoConfirmedEdit(t *testing.T) {
+	for early := 1; early <= 16; early++ {
+		_, d, post := takingTurns(t, 3)
+		image, saved := d[1].copy(), 0
+		leave := func(count int) {
+			for range count {
+				d[0].put(fmt.Sprint("site", saved))
+				saved++
+			}
+			post.turn(d[0])
+		}
+		leave(early)
+		post.turn(d[1])
+		leave(10)
+		post.turn(d[2])
+		for range 4 {
+			leave(10)
+		}
+		post.turn(image)
+		if post.turn(image); !image.has(fmt.Sprint("site", saved-1)) {
+			t.Errorf("after %d early edits, a disk that is put back does not find them all", early)
+		}
+	}
 }
 
 func TestAPurgeLeavesConfirmedEditsInTheMailboxes(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/history"
 )
 
 // An edit that has been called left must outlast the restore or loss of every device that has confirmed it. So its page and its
@@ -29,7 +30,7 @@ func (b *Mailbox) keepConfirmed(w Write, request *wire.CheckIn, letter *format.L
 	var pages, files []*leftPart
 	for i := range slices.Backward(b.offered) {
 		switch o := &b.offered[i]; {
-		case slices.Contains(request.Keep, partID(o.key, o.ID)) || !b.stillHolds(o) || w.Plan.hasAllOf(o) && !b.x.mayBeOtherBranch(o):
+		case slices.Contains(request.Keep, partID(o.key, o.ID)) || !b.stillHolds(o) || w.Plan.hasAllOf(o):
 		case o.HoldsChunks():
 			files = append(files, o)
 		case b.isWorthKeeping(o):
@@ -102,31 +103,23 @@ func (b *Mailbox) filesToKeep(parts []*leftPart) (kept []*leftPart) {
 	return kept
 }
 
-// hasAllOf reports whether a plan has the revisions of an earlier page. A reader lacks the later ones of a chain, so if the plan's
-// pages that begin no later than that page's end are smaller than it, the readers have confirmed its start.
-// What it leaves to a supplier does not count, since that one may drop it.
+// hasAllOf reports whether a plan has the revisions of an earlier page. Only that page's ID proves it: the readers may have
+// confirmed its start, and a restored author may have used its numbers again. What is left to a supplier does not count, since that one may drop it.
 func (p *Plan) hasAllOf(o *leftPart) bool {
-	size := 0
+	var nodes []*history.Node
 	for _, part := range p.Parts {
 		if part.ID == o.ID {
 			return true
-		} else if o.tops != nil && part.supersedes(o) {
-			size += int(part.Size)
 		}
-	}
-	return size >= int(o.Size)
-}
-
-// mayBeOtherBranch reports whether an author has used a number of a page's twice, as after a restore. Numbers then do not show what a plan has of it.
-func (x *Exchange) mayBeOtherBranch(o *leftPart) bool {
-	for author, top := range o.tops {
-		used := map[uint64]bool{}
-		for _, n := range x.replica.Graph().Chain(author) {
-			if used[n.Seq] && n.Seq <= top {
-				return true
+		for _, n := range part.nodes {
+			if n.Seq <= o.tops[n.Author] {
+				nodes = append(nodes, n)
 			}
-			used[n.Seq] = true
 		}
 	}
-	return false
+	from, size := len(nodes), int(newPage(nil, nil).Size)
+	for ; from > 0 && size < int(o.Size); size += nodes[from].Size {
+		from--
+	}
+	return size == int(o.Size) && newPage(nil, nodes[from:]).ID == o.ID
 }

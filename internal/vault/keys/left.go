@@ -11,8 +11,7 @@ import (
 
 // ShutOutPaper returns the writes that take the grants to the paper key out of a store whose vault has been left, and
 // the sealed bytes that go. A grant stays if it has a key that the device was never given, since it may be the only way to an edit.
-// With unread, which says that there is such an edit, all the others then stay too.
-func ShutOutPaper(d kv.Disk, unread bool) (writes []kv.Write, sealed [][]byte, err error) {
+func ShutOutPaper(d kv.Disk) (writes []kv.Write, sealed [][]byte, err error) {
 	self, err := readIdentity(d)
 	if err != nil {
 		return nil, nil, err
@@ -39,8 +38,6 @@ func ShutOutPaper(d kv.Disk, unread bool) (writes []kv.Write, sealed [][]byte, e
 		for _, g := range a.Op.Grants {
 			if spare(g) {
 				sealed = append(sealed, g.Sealed)
-			} else if unread && g.To == paper && len(g.Sealed) > 0 {
-				return nil, nil, err
 			}
 		}
 	}
