@@ -5,7 +5,7 @@
 | Letter | Rule |
 |---|---|
 | `L` | While every server is down, only the first relay is dialled. The others are tried by datagram |
-| `H` | A device that may have to deposit another's edit asks each mailbox for the heads of deposits, even if it holds their statements |
+| `H` | For two minutes after an outage, a device that may have to deposit another's edit asks each mailbox for the heads of deposits, even if it holds their statements |
 | `W` | A peer that serves a newcomer in a muster is owed no word by mailbox |
 | `R` | A peer's receipts wait for a check-in that has been put off, in place of drawing a read |
 | `D` | Receipts that are about to go to every peer do not first go to the next one |
@@ -81,6 +81,7 @@ In the first pair, handshakes with the usual relays in the first 6 s fell from 1
   If the first relay is dead, agreement takes 0.2 s longer, and 0.4 s in a crowd. If it tampers, 0.7 s.
 - **`R`** can put a conviction off for 30 s in a crowd, or for the rest of [the 100 s](a-storm-that-ends.md) while a peer sleeps. Receipts that come within 10 s of an edit do not wait.
 - **`H`** adds a head to some reads. A first form asked for them on every return, and cost 7% more bytes.
+  A second asked for them at any time, with no gain that we had measured. `chatter-fills-a-slow-link` then failed at its first seed, so we kept the rule to returns. That does not mend the scenario, which fails about one seed of 16 either way.
 
 The new timing also showed two older bugs: [an awake author that was not told](bugs/an-awake-author-is-taken-for-a-sleeper.md), and [a greeting whose answer was lost](bugs/a-greeting-is-answered-on-a-closed-relay.md).
 

@@ -157,7 +157,8 @@ func (d *device) lookForDeposits() {
 
 // mayStepIn reports whether this device would deposit others' edits in a mailbox, unless it saw a deposit of them there.
 func (d *device) mayStepIn(p *path) bool {
-	return !d.ownNews && d.unsent == 0 && max(p.shows, p.covers) < d.held.total() && d.anyPeer(func(peer *peer) bool { return !isHere(peer) && d.owes(peer) })
+	returned := d.cut && d.clock.Within(d.roundAt, tuning.CallSilent)
+	return returned && !d.ownNews && d.unsent == 0 && max(p.shows, p.covers) < d.held.total() && d.anyPeer(func(peer *peer) bool { return !isHere(peer) && d.owes(peer) })
 }
 
 // readDeposits returns a read that asks for the heads of all peers that are not behind.
