@@ -95,3 +95,9 @@ They count as a limit, but not all are: in some, a peer had confirmed the edit w
 
 A harness crosses 8 ways of losing an edit's author with 19 next steps, while the mailboxes are away. At 328f477d, 1 of its 152 pairs [lost the edit](bugs/a-sweep-leaves-its-own-slot-half-read.md). At 796b1248, with that mended, none did.
 Another follows every value through 60 turns of random events. In 12 runs before and 5 after, it lost none. It reported one purged value as back, which was its own mistake: the value was in another record, in the trash, at the purged one's path.
+
+## What the check itself had missed
+
+It took a promise for void if the edit lay only beside the anchors, so no large backlog in a pool was ever looked for. That showed when a scenario written to fail passed.
+No story used a device after its removal. The event `still-in-use` does: with `old-backup` and `relist`, 12 of 60 seeds failed before the fixes. Neither event is drawn by default, so that other seeds keep their stories.
+The excuse `-after-delivery` is gone. [The latest figures](bugs/seeds-of-the-left-edit-check-that-still-fail.md) are without it.

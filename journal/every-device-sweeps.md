@@ -97,7 +97,7 @@ A thief's edits are held by more devices than before, until the owner discards t
 ## What stays
 
 - A recovery cannot read servers that the vault took up after its backup, unless a slot on the earlier ones names them.
-- A copy of a removed device that has not heard of that can call an edit left after the sweep. It is read at the next removal, or when its folder is paired again.
+- What a removed device leaves after the sweep is read at the next removal, or when its folder is paired again. It [no longer calls that left](bugs/an-edit-is-called-left-where-nobody-reads.md), unless it finds no sign of its removal.
 - While no mailbox answers, a peer's `renew` makes a bystander's `sync` exit 7, with no doubt listed. `forks ack unswept` ends that, and the error does not say so.
 - A new device that removes a lost one has `sealed` until an older device has synced, unless it had all of the lost one's last statement.
 - After a recovery, an edit under a newer key, or for newer devices, needs the paper key a second time.
