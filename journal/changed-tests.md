@@ -1630,7 +1630,7 @@ Nobody but their writer, a model, has read these.
 
 ## A second reading of the changes since 328f477d
 
-A model that had written none of them read every change to a test, scenario, checker or planted bug that existed at 328f477d. Nobody has read what it changed in turn.
+A model that had written none of them read every change, up to 42ec0288, to a test, scenario, checker or planted bug that existed at 328f477d. Nobody has read what it changed in turn.
 
 | Test | As strict as before? | What was done |
 |---|---|---|
