@@ -10,6 +10,8 @@ The letter gives the kind: **L** lost data or a false "synced", **S** security, 
 
 - [A device that misses a move for a week calls its edits left](a-device-that-misses-a-move-calls-an-edit-left.md)
 - [A large edit never passes a gateway, and holds up later ones](a-large-edit-never-passes-a-gateway.md)
+- [A left edit is given up once its parts were withheld, and `sync` does not ask again](a-withheld-left-edit-is-given-up.md)
+- [Dripping servers hold a transfer beside a quick mailbox](dripping-servers-hold-a-transfer.md)
 - [The search for the one path that works can be late](the-search-for-a-path-can-be-late.md)
 - [A backup that skips an edition cannot find a backlog that was left there](a-skipped-edition-hides-a-backlog.md)
 - [A disk that is put back whole can sync without its own left edit](a-restored-disk-syncs-without-its-left-edit.md)
