@@ -47,6 +47,18 @@ Model testers noted these beside their finds, on 0.8.0 or on the way to 0.9.0. N
 | A passkey that is held, or has not come, is reported as none, with no doubt | Read |
 | Git never gets a login whose path has `*` | Read |
 
+## Receipts without their check-in
+
+In a run of 0.8.0 on 500 machines, one honest mailbox gave light devices 36 wrong answers. All 33 that were recorded are "a receipt without the check-in that it answers". **The likeliest cause is the lab's, and is not proved:** check-ins of the run before, which that machine's failing network delivered minutes late.
+
+- **Read.** A mailbox stores a check-in, or refuses it, unless the slot already has that counter or a higher one. An answer carries its request's nonce, no check-in is answered from a remembered reply, and a light device's counters only rise. So such a receipt needs a second writer with the device's slot key.
+- **The run before is such a writer.** The workload's seed gives the boxes, slot keys and ticket keys, and a new mailbox has no floors for old requests. That run had ended 150 s before this mailbox started.
+- **Seen.** The machine was 61% busy before any device had begun, when the two others that we looked at were idle, though it had only just finished seeding. From the end of one run to the next one's storm it received 1.6 million datagrams and 14 million TCP segments; the median mailbox's machine received 0.9 million datagrams, and 2.5 million segments were usual. The wrong answers began 1.4 s into the returns, often in pairs 0.7 s apart, as if a device's counter had to catch up. The mailbox's store and the receipts were not kept.
+- **Tested,** in `lab/light/late_test.go`. An earlier run's datagrams give this very error, 164 to 208 wrong answers in each of five runs. A run's own datagrams, each sent three times and up to 20 s late, give none.
+- **A real device, as read** in `exchange.Mailbox.TakeAnswer`, accuses nobody of a genuine slot of its own with the same or a higher counter. It takes that for a sign of a copy or a restore, and does not count its deposit as written. It rejects a lower counter.
+
+The check is unchanged. Ticket keys that differ in each run would keep an earlier run's datagrams out; that was not tried.
+
 ## Not tried by these testers
 
 Servers that lie about editions, power cuts in an upgrade or in `recover`, backups on FAT and network folders, ACME, a conviction through the keeper, and a split export of over 1 GiB.
