@@ -11,4 +11,4 @@ The reader's daemon still lacks the edits 60 s later, and `sync` exits 7 without
 
 **Tried.** No fix.
 
-**Test.** None yet.
+**Test.** `withheld-left-edit-is-given-up.txt` in `lab/sim/known`, expected to fail. It fails 10 seeds of 10, also with a `sync` a minute later. All pass with 40 s of withholding, or after a restart.

@@ -11,4 +11,5 @@ An attachment of 400 kB has not come after 70 s, in 7 runs of 7. It takes 1 s if
 
 **Tried.** No fix.
 
-**Test.** None yet.
+**Test.** `dripping-servers-hold-a-transfer.txt` in `lab/sim/known`, expected to fail. It fails 13 seeds of 30, and 5 if it waits 70 s. All pass if those servers are dead, or drip at 1 kB/s.
+All pass without datagrams too, which the cause above does not explain. The simulator slows every message of those connections, and the tester slowed only large packets and ranges.

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"keystead.example/keystead/internal/proto/crypt"
@@ -38,7 +40,7 @@ type server struct {
 
 	down, frozen bool
 	nearCap      bool // by its own word
-	dripping     bool
+	dripRate     int  // in bytes a second, or 0 if it holds nothing back
 	full         bool // it takes heads, and no more parts
 	liar         *liar.Liar
 	twin         *mailbox.Boxes // a second life, shown to the victims at the same time
@@ -196,8 +198,8 @@ func (s *server) emit(c *conn, m wire.Message) {
 	if m = s.pinch(m); m == nil {
 		return
 	}
-	if s.dripping {
-		c.drip(m)
+	if s.dripRate != 0 {
+		c.drip(m, s.dripRate)
 	} else if s.liar == nil {
 		c.later(m)()
 	} else {
@@ -215,6 +217,7 @@ func (s *server) carry(deliveries []liar.Delivery) {
 }
 
 func (s *server) lie(behaviour string, victims []*device) (err error) {
+	behaviour, rate, _ := strings.Cut(behaviour, "=")
 	s.truth()
 	s.victims, s.faultAt, s.lied = victims, s.w.env.Now, s.lied || behaviour != scripts.Silent && behaviour != scripts.Drip
 	switch behaviour {
@@ -222,7 +225,7 @@ func (s *server) lie(behaviour string, victims []*device) (err error) {
 		s.frozen = true
 		return nil
 	case scripts.Drip:
-		s.dripping = true
+		s.dripRate = parseSize(cmp.Or(rate, "1000"))
 		return nil
 	case scripts.Twins:
 		s.twin = s.newBoxes(s.store.Clone())
@@ -252,25 +255,26 @@ func (s *server) truth() {
 		c.dripAll()
 	}
 	s.hidden, s.pinching = nil, pinching{}
-	s.frozen, s.dripping, s.liar, s.twin, s.victims = false, false, nil, nil, nil
+	s.frozen, s.dripRate, s.liar, s.twin, s.victims = false, 0, nil, nil, nil
 }
 
 // dripping is a message that a server holds back.
 type dripping struct {
 	message wire.Message
 	deliver func()
+	rate    int
 }
 
-// drip delivers m once all before it, and then it, have had a millisecond for each byte.
-func (c *conn) drip(m wire.Message) {
-	if c.dripped = append(c.dripped, dripping{m, c.later(m)}); len(c.dripped) == 1 {
+// drip delivers m once all before it, and then it, have had their time at that many bytes a second.
+func (c *conn) drip(m wire.Message, rate int) {
+	if c.dripped = append(c.dripped, dripping{m, c.later(m), rate}); len(c.dripped) == 1 {
 		c.dripNext()
 	}
 }
 
 func (c *conn) dripNext() {
 	next := c.dripped[0]
-	c.device.w.env.After(time.Duration(len(wire.Append(nil, next.message)))*time.Millisecond, func() {
+	c.device.w.env.After(time.Duration(len(wire.Append(nil, next.message)))*time.Second/time.Duration(next.rate), func() {
 		if c.closed || len(c.dripped) == 0 || c.dripped[0].message != next.message {
 			return
 		}
