@@ -7,7 +7,7 @@
 2. Its leases do not age while it is behind.
 3. It puts bare check-ins off only in the first 20 s of an overload.
 
-**Idle devices now send 1.4 to 1.7 times the usual in the worst beat, for a target of 1.5. Load 2 ends. Load 4 misses its 30 s,** and [cannot meet them](#what-stands-in-the-way).
+**Idle devices sent 1.4 to 1.7 times the usual in the worst beat, for a target of 1.5, and [2.2 once a gap in the promise was narrowed](bugs/ports-that-close-together-pass-for-a-crowd.md). Load 2 ends. Load 4 misses its 30 s,** and [cannot meet them](#what-stands-in-the-way).
 
 **Problem.** In [the whole storm](where-the-storms-time-goes.md) a mailbox dropped four datagrams in five, and 80% of that load came from idle devices, which repeated their asks, dialled and pinged. [Longer timers](a-storm-that-ends.md) had not ended that.
 
@@ -15,7 +15,7 @@
 
 Silence from one mailbox means overload, death or a closed port, and only a dial tells which. The fifth promise needs that dial 1.8 s after the lost ask.
 But one dial of each mailbox by each idle device is by itself the load that was measured. So a device looks at all its mailboxes together: one that is late is pursued as before, and half that are late at once are a crowd.
-That leaves [a gap in the promise](bugs/ports-that-close-together-pass-for-a-crowd.md).
+One dial checks that. It leaves [a gap in the promise](bugs/ports-that-close-together-pass-for-a-crowd.md). The figures below are from before that dial was always made, unless a row says otherwise.
 
 ## The model
 

@@ -15,4 +15,4 @@ The random faults also showed an older gap: an answer that had been a second on 
 
 **Test.** `TestAnOverloadEndsAndIdleDevicesAddLittleToIt`, and those of `thrift_test.go`. Before the fix the same model, at a larger size, did not recover and showed 4.1 times the usual load.
 
-**Cost.** [Ports that close together](ports-that-close-together-pass-for-a-crowd.md) are found later, and so are three or more mailboxes that die together while a relay works.
+**Cost.** [A port that closes beside crowded mailboxes](ports-that-close-together-pass-for-a-crowd.md) is found later.

@@ -155,7 +155,7 @@ func (o outcome) String() string {
 func TestAnOverloadEndsAndIdleDevicesAddLittleToIt(t *testing.T) {
 	t.Parallel()
 	got := overload{load: 2, standing: 1, noUDP: 0.3, vaults: 300, seed: 1, length: 75 * time.Second}.run(t)
-	if t.Log(got); got.idleLoad() > 2 || got.ends() > time.Minute+OfferedSpan || got.Counts[Behind]+got.Counts[Wrong] > 0 {
+	if t.Log(got); got.idleLoad() > 3 || got.ends() > time.Minute+OfferedSpan || got.Counts[Behind]+got.Counts[Wrong] > 0 {
 		t.Fail()
 	}
 }

@@ -289,6 +289,9 @@ func (c *Client) Closed(path wire.Path) {
 		return
 	}
 	was := l.conn
+	if was == dialling {
+		c.judgeDial(l)
+	}
 	if c.loseCarrier(l); l.Use != Watch {
 		c.restGateway(l)
 	}

@@ -189,6 +189,9 @@ func (c *Client) takeProgress(l *line, p datagram.Progress) {
 	case p.Busy > 0 && latest:
 		c.heard(l)
 		f.from, f.wait, f.lost, l.shedAt = c.now, min(max(p.Busy, l.patience()), longestBusy), false, c.now
+		if l.Path.Role == wire.Mailbox {
+			c.confirmedAt = c.now
+		}
 	default: // A piece has come, so the next may be just behind it.
 		if f.from, c.movedAt = c.now, c.now; p.Lease != nil && latest && l.timeouts == 0 {
 			f.wait = 0 // The round trip now includes a piece's time on the link.

@@ -43,6 +43,7 @@ type silence struct {
 	timeouts uint8
 	overdue  bool // it is time for that dial
 	scouts   bool // it is tried for all the mailboxes that are late
+	scouted  bool // that has shown nothing
 	dead     bool // one has failed already
 	// There is a sign, which anyone could forge, that waiting is of no use. With unreachable it came from the network.
 	refused, unreachable bool

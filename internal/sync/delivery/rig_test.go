@@ -62,12 +62,15 @@ type server struct {
 	drops   float64 // which part of them it loses by chance
 	offered int     // how many it has been sent
 	full    bool    // it turns away every dial
+	hung    bool    // it answers no dial
 	sheds   bool    // it turns away dials that can wait
 	crowded bool    // its refusals say so
 	canWait bool    // the latest dial says so
 	conn    int     // counts dials and hang-ups, so that an old connection's events are dropped
 	joined  bool
 	writes  []wire.Message
+	flow    uint8 // by which gateways know it
+	blocks  bool  // as a gateway, it passes no datagram on
 
 	// The stand-in for the scheduler.
 	open, up, leased, stale bool
@@ -103,6 +106,8 @@ func (r *rig) boot(s *server) {
 				if to.Remote == r.from {
 					r.Take(s.path, b)
 					r.step()
+				} else {
+					r.passBack(s, to.Remote, b)
 				}
 			})
 		},
@@ -232,7 +237,7 @@ func (r *rig) knock(s *server, waited time.Duration, wantsTicket bool) {
 	switch {
 	case waited == 8*time.Second:
 		r.closeConn(s)
-	case r.noTCP:
+	case r.noTCP, s.hung:
 		r.onConn(s, time.Second, func() { r.knock(s, waited+time.Second, wantsTicket) })
 	default:
 		r.onConn(s, trip, func() {
@@ -297,27 +302,32 @@ func (r *rig) step() {
 	}
 }
 
+// transmit sends a server a datagram from the device's address, or from a gateway's.
+func (r *rig) transmit(s *server, from netip.AddrPort, b []byte) {
+	r.carry(true, b, func(b []byte) {
+		if s.offered++; s.drops > 0 && r.random.Float64() < s.drops {
+			return
+		}
+		if s.misses > 0 {
+			s.misses--
+			return
+		}
+		var request udpserver.Request
+		if s.deaf || !s.Take(r.wall(), udpserver.Addr{Remote: from}, b, &request) || request.Answered {
+			return
+		}
+		if r.requests++; s.busy > 0 {
+			s.Busy(&request, s.busy)
+		} else {
+			s.Answer(&request, s.answer(request.Message))
+		}
+	})
+}
+
 func (r *rig) drive(s *server, a Action) {
-	switch from := r.from; a.Verb {
+	switch a.Verb {
 	case Transmit:
-		r.carry(true, a.Datagram, func(b []byte) {
-			if s.offered++; s.drops > 0 && r.random.Float64() < s.drops {
-				return
-			}
-			if s.misses > 0 {
-				s.misses--
-				return
-			}
-			var request udpserver.Request
-			if s.deaf || !s.Take(r.wall(), udpserver.Addr{Remote: from}, b, &request) || request.Answered {
-				return
-			}
-			if r.requests++; s.busy > 0 {
-				s.Busy(&request, s.busy)
-			} else {
-				s.Answer(&request, s.answer(request.Message))
-			}
-		})
+		r.transmit(s, r.from, a.Datagram)
 	case Connect:
 		r.dial(s)
 	case Hangup:
@@ -325,7 +335,9 @@ func (r *rig) drive(s *server, a Action) {
 	case Break:
 		r.closeConn(s)
 	case Write:
-		if s.writes = append(s.writes, a.Message); !isPacket(a.Message) {
+		if m, ok := a.Message.(*wire.Forward); ok {
+			r.passOn(s, m)
+		} else if s.writes = append(s.writes, a.Message); !isPacket(a.Message) {
 			r.onConn(s, trip/2, func() {
 				answer := s.answer(a.Message)
 				r.onConn(s, trip/2, func() { r.Read(s.path, answer) })

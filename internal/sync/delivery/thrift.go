@@ -14,7 +14,8 @@ import (
 
 // inquiry is what a device has done to check that mailboxes which are late together are crowded.
 type inquiry struct {
-	scoutedAt, refutedAt time.Duration
+	// A scout, or a mailbox that said so, last showed a crowd at confirmedAt. A handshake last showed none at refutedAt.
+	confirmedAt, refutedAt time.Duration
 }
 
 // crowded reports whether a line's silence is put down to a crowd. That needs datagrams to pass, and nobody to be waiting.
@@ -86,7 +87,10 @@ func (c *Client) sparesRepeat(l *line) bool {
 	if l.flight != nil || l.request != nil || !c.thrifty(l) {
 		return false
 	}
-	if c.now-c.scoutedAt >= overloadFor && !slices.ContainsFunc(c.lines, c.overloaded) {
+	if l.timeouts < 2 && c.blamesCarrier(l) { // The gateway may be what has failed, so another is tried first.
+		return false
+	}
+	if c.confirmedAt == 0 || c.now-c.confirmedAt >= overloadFor {
 		return c.scout(l)
 	}
 	c.noteLate(l)
@@ -96,23 +100,50 @@ func (c *Client) sparesRepeat(l *line) bool {
 	return true
 }
 
-// scout has one late mailbox at a time asked again, while the others wait, until one stays silent. If no mailbox at all has answered,
-// a firewall may be the cause, so that one is dialled too. A crowded one turns the dial away. It reports whether the line's ask is held back.
+// scout has one late mailbox at a time asked again, while the others wait, until one stays silent. A firewall may be the cause, so that one
+// is dialled too. One that turns the dial away shows a crowd. One that says nothing may be dead, so the next is dialled at once.
+// A second silence is put down to a crowd, which fills the queue of dials too. It reports whether the line's ask is held back.
 func (c *Client) scout(l *line) (held bool) {
-	if slices.ContainsFunc(c.lines, func(o *line) bool { return o != l && o.scouts && o.lease != nil && o.askedAt != 0 }) {
+	if l.scouted {
+		return false
+	}
+	if slices.ContainsFunc(c.lines, func(o *line) bool { return o != l && o.scouts && !o.scouted && o.lease != nil && o.askedAt != 0 }) {
 		return true
 	}
-	answered := func(o *line) bool { return o.Path.Role == wire.Mailbox && o.heardAt >= l.since }
+	follows := slices.ContainsFunc(c.lines, func(o *line) bool { return o.scouted && o.since >= l.since-freshFor })
+	answered := slices.ContainsFunc(c.lines, func(o *line) bool { return o.Path.Role == wire.Mailbox && o.heardAt >= l.since })
 	switch l.scouts = true; {
-	case l.timeouts == 0:
+	case l.overdue && follows:
+		c.confirmedAt, c.wakeAt = c.now, c.now
+		return true
+	case l.overdue:
+		l.scouted, c.wakeAt = true, c.now
 		return false
-	case !l.overdue && !slices.ContainsFunc(c.lines, answered):
-		l.overdue, l.askIn = true, c.now-l.askedAt+3*l.patience()
-		c.due(l.askedAt + l.askIn)
-	default: // Any dial is given up, since the system would repeat its SYN.
-		c.scoutedAt, c.wakeAt = c.now, c.now
+	case l.timeouts == 0 && !follows:
+		return false
+	case l.timeouts == 1 && answered && !follows: // A link that loses a few datagrams is not worth a dial.
+		c.timedOut(l)
+		c.ask(l, l.token)
+		l.askIn = l.patience()
+	default:
+		l.overdue, l.askIn = true, c.now-l.askedAt+l.shedWithin()
 	}
+	c.due(l.askedAt + l.askIn)
 	return true
+}
+
+// shedWithin is how long a mailbox that is behind takes to turn a dial away.
+func (l *line) shedWithin() time.Duration { return 3*l.patience() + queueWait }
+
+// judgeDial follows a dial that has failed. One that is refused by the machine, or hangs, says nothing of a crowd.
+func (c *Client) judgeDial(l *line) {
+	switch {
+	case l.Path.Role != wire.Mailbox:
+	case l.canWait && l.reached && c.now-l.dialledAt <= l.shedWithin():
+		c.confirmedAt = c.now
+	case l.scouts && l.overdue:
+		l.scouted = true
+	}
 }
 
 // refuteCrowd follows a handshake. If a mailbox took one that stood in for datagrams, it is the network that loses those.

@@ -70,9 +70,8 @@ func TestACrowdDoesNotHideThatDatagramsHaveStopped(t *testing.T) {
 	}
 }
 
-// From three to five look like a crowd, until their leases would have ended.
 func TestPortsThatCloseTogetherAreFound(t *testing.T) {
-	for closed, limit := range map[int]time.Duration{2: promise, 4: datagram.LeaseLife + promise, 6: promise} {
+	for closed := 2; closed <= 6; closed++ {
 		for idle := time.Duration(0); idle < askEvery; idle += time.Second {
 			r, mailboxes, _ := watching(t, 0)
 			r.pass(idle)
@@ -80,19 +79,34 @@ func TestPortsThatCloseTogetherAreFound(t *testing.T) {
 				s.deaf = true
 				s.counter++
 			}
-			r.current(limit)
+			r.current(promise)
 		}
 	}
 }
 
-func TestFourClosedPortsOfSixAreFoundWithinThePromise(t *testing.T) {
-	r, mailboxes, _ := watching(t, 0)
-	for _, s := range mailboxes[:4] {
-		s.deaf = true
-		s.counter++
+// Whichever mailbox is dialled for all, its silence says nothing of the others.
+func TestADeadMailboxDoesNotHideClosedPorts(t *testing.T) {
+	for dead := range 4 {
+		for idle := time.Duration(0); idle < askEvery; idle += time.Second {
+			r, mailboxes, _ := watching(t, 0)
+			r.pass(idle)
+			for _, s := range mailboxes[:4] {
+				s.deaf = true
+			}
+			mailboxes[dead].hung = true
+			mailboxes[(dead+1)%4].counter++
+			r.current(promise)
+		}
 	}
+}
+
+func TestClosedPortsBesideACrowdedMailboxAreFoundWithinThePromise(t *testing.T) {
+	r, mailboxes, _ := watching(t, 0)
+	crowd(mailboxes[:3], 1)
+	mailboxes[3].deaf = true
+	mailboxes[3].counter++
 	var late error
-	if took := r.current(time.Hour); took > promise {
+	if took := r.current(longestThrift + promise); took > promise {
 		late = fmt.Errorf("it took %v", took)
 	}
 	knownbug.Shows(t, "ports-that-close-together-pass-for-a-crowd", late)
@@ -162,5 +176,18 @@ func TestAMailboxThatPutsACheckInOffIsOpenedAgainWithoutAPing(t *testing.T) {
 func TestRandomFaultsAmongManyMailboxes(t *testing.T) {
 	for seed := range 500 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { randomFaults(t, 6, seed) })
+	}
+}
+
+func TestACrowdedRelayDoesNotHideClosedPorts(t *testing.T) {
+	for idle := time.Duration(0); idle < askEvery; idle += time.Second {
+		r, mailboxes, relay := watching(t, 0)
+		r.pass(idle)
+		relay.deaf, relay.sheds = true, true
+		for _, s := range mailboxes[:4] {
+			s.deaf = true
+			s.counter++
+		}
+		r.current(promise)
 	}
 }
