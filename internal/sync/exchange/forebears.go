@@ -68,12 +68,20 @@ func (b *Mailbox) AskAfterForebears(head Head) (requests []*wire.FetchRange) {
 		forebears = append(forebears, b.x.backupsWriter()...)
 	}
 	for _, m := range forebears {
-		if m != head.Sender {
+		if m != head.Sender && !b.x.descendsByRenewal(m, head.Sender) {
 			request := &wire.FetchRange{Slot: head.Slot, Part: b.replyID(m.LinkDH), Length: 1}
 			requests, b.askedAfter = append(requests, request), append(b.askedAfter, askedAfter{request, m.ID})
 		}
 	}
 	return requests
+}
+
+// descendsByRenewal reports whether this device descends from a slot's writer, and a forebear is earlier keys of that writer's machine.
+// The writer's word to those keys only tells of their replacement, which this device knows and has outlasted.
+func (x *Exchange) descendsByRenewal(forebear, writer *membership.Member) bool {
+	roster := x.replica.Roster()
+	return writer != nil && roster.Machine(writer)[forebear.ID] &&
+		roster.Descends(x.replica.Self(), func(m *membership.Member) bool { return m == writer })
 }
 
 // askedAfter is one of those requests.
