@@ -33,6 +33,7 @@ A roll that crosses a pairing suspends the newcomer, and leaves no such word. Th
 | A removed phone takes new keys twice, or once and then pairs a tablet | Only paired forebears and the last keys were asked after | So are all replaced keys, until another device has heard of their end | `two-steps-from-a-removed-device` |
 | A removed tablet comes out of a drawer after word of that has expired | It had no sign | A peer that knew it, and has since written for others only, is one. A forger needs a second slot, unless that peer has none in the box | `a-removed-device-finds-no-word-after-a-month` |
 | The sponsor renews, and so does the phone. The warning came, and its remedy did not end it. That was new with this fix | A device leaves word to its own earlier keys too | The sign ends once the device knows why that word is there | `a-sponsors-new-keys-oust-nobody` |
+| A laptop renews and pairs a phone, which pairs a tablet while the laptop is shut. Each `sync` of the tablet warned, with nobody removed. That was new with the first row's fix, and showed in 3 of 22 random plain stories | Only a peer that is no ancestor could end the replaced keys, and there was none, or it was off | An ancestor's word to its own earlier keys is not asked after | `an-ancestors-new-keys-oust-nobody` |
 
 A removed device that finds only expired slots, or only those of keys that it does not know, still calls its edit left. `join` hands that over.
 
