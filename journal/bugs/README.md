@@ -61,6 +61,7 @@ The letter gives the kind: **L** lost data or a false "synced", **S** security, 
 - [A relay with a rate limit holds up an import, and the next password, beside idle mailboxes](a-rate-limited-relay-holds-up-an-import.md)
 - [An edit takes up to 65 s after a NAT has forgotten one idle connection](a-nat-forgets-one-idle-connection.md)
 - [A server's log does not name four limits when they are reached](reached-limits-are-not-logged.md)
+- [After a recovery beside a dead publisher, a new device has a false doubt `sealed`](a-dead-publisher-gives-a-newcomer-a-false-doubt.md)
 - [`status` counts fields in conflict as records](status-counts-fields-as-records.md)
 - [A pool's keeper refuses a healthy server with two addresses and `--address-connections 2`](the-keeper-refuses-a-server-with-few-connections.md)
 - [`daemon restart` from another folder leaves no daemon, if a flag has a relative path](restart-from-another-folder-leaves-no-daemon.md)
