@@ -9,6 +9,7 @@ The letter gives the kind: **L** lost data or a false "synced", **S** security, 
 ## Open
 
 - [A device that misses a move for a week calls its edits left](a-device-that-misses-a-move-calls-an-edit-left.md)
+- [A removed device's second newcomer calls an edit left that nobody reads](a-sibling-hides-word-of-a-removal.md)
 - [A large edit never passes a gateway, and holds up later ones](a-large-edit-never-passes-a-gateway.md)
 - [A left edit is given up once its parts were withheld, and `sync` does not ask again](a-withheld-left-edit-is-given-up.md)
 - [Dripping servers hold a transfer beside a quick mailbox](dripping-servers-hold-a-transfer.md)

@@ -35,6 +35,7 @@ A roll that crosses a pairing suspends the newcomer, and leaves no such word. Th
 | The sponsor renews, and so does the phone. The warning came, and its remedy did not end it. That was new with this fix | A device leaves word to its own earlier keys too | The sign ends once the device knows why that word is there | `a-sponsors-new-keys-oust-nobody` |
 | A laptop renews and pairs a phone, which pairs a tablet while the laptop is shut. Each `sync` of the tablet warned, with nobody removed. That was new with the first row's fix, and showed in 3 of 22 random plain stories | Only a peer that is no ancestor could end the replaced keys, and there was none, or it was off | An ancestor's word to its own earlier keys is not asked after | `an-ancestors-new-keys-oust-nobody` |
 
+The first story [is still open](a-sibling-hides-word-of-a-removal.md) if the new keys pair two devices.
 A removed device that finds only expired slots, or only those of keys that it does not know, still calls its edit left. `join` hands that over.
 
 **Cost.** Up to eight requests of one byte, for each head that is for others, while some peer has not heard of this device. `left` gains the key `may_be_out`.
