@@ -3,6 +3,14 @@
 Model testers noted these beside their finds, on 0.8.0 or on the way to 0.9.0. None has a test, a control or a traced cause, and later fixes may have ended some.
 **Seen** means once or a few times on the real programs, **fuzz** means in random histories of the library, and **read** means only in the code.
 
+## From the testers of the crowd's changes
+
+- With two authors and one device away, a mailbox's store was 9.2 MB after 400 edits, where `328f477d` had 4.7. The guess is that `hasAllOf` ignores a supplier's pages. No loss or growth without bound was seen.
+- Two of three mailboxes were paused and resumed, and twice an edit did not arrive in 100 s. No log was kept, and 32 further runs took 2 s.
+- Nearly full mailboxes, a restore, two offline renewals and a removal left one random story `behind` and `unswept`. Simpler forms pass.
+- A dead mailbox whose port takes a connection and closes it passes for an overloaded one.
+- `chatter-fills-a-slow-link` fails about one seed in 16, and `crowd-rests-and-a-peer-moves` 5 in 150. Both did before. `lost-call-costs-no-read` now fails about one in 30, and did not.
+
 ## Left edits and servers
 
 | Lead | Basis |

@@ -11,7 +11,7 @@ Mailboxes still drop over half of their datagrams at the peak, and the relays' m
 ## The whole storm
 
 One run each of `fleet-sudden-storm-whole-hard`, first `d73cad13` and then 0.8.0 (`4a2f7737`), on 500 virtual machines of four cores: 150 for 900 relays, 80 for mailboxes and 270 for devices. The network was [as before](where-the-storms-time-goes.md), and so is the limit.
-Times are in seconds. Light devices stop 40 s after the first return. **The new code here lacks [the later dials](bugs/ports-that-close-together-pass-for-a-crowd.md) that narrow a gap in the promise.** The last section has what those cost.
+Times are in seconds. Light devices stop 40 s after the first return. **The new code here lacks [the later dials](bugs/ports-that-close-together-pass-for-a-crowd.md) that narrow a gap in the promise.**
 
 | Half; 90%; 99%; the last | 0.8.0 | `d73cad13` | The limit |
 |---|---|---|---|
@@ -66,12 +66,16 @@ In 0.8.0's, some machines' links were silent at times, and the lab's timers were
 
 ## Three fortieths
 
-One run each, of `fleet-sudden-storm-part`. The first two shared 47 machines.
+One run each, of `fleet-sudden-storm-part`. The first two shared 47 machines, and the last two 39 others.
 
 | Product | Real devices: p99; worst | Light | An edit stored: half; p99 | Standing dials a second: at most; after 30 s | A mailbox's connections |
 |---|---|---|---|---|--:|
 | `16f4a626` | 0.62; 1.1 | 0.88; 21 | 2.1; 7.1 | 7,300; 13 | 1,684 |
 | 0.8.0 | 0.68; 1.2 | 0.65; 11 | 1.4; 5.4 | 10,100; 6,800 | 17,088 |
-| With the later dials, on 39 other machines | 0.83; 4.9 | 0.71; 22 | 1.4; 5.4 | 260; 40 | 379 |
+| With the later dials | 0.83; 4.9 | 0.71; 22 | 1.4; 5.4 | 260; 40 | 379 |
+| `d73cad13` | 0.66; 3.6 | 0.77; 22 | 1.6; 5.7 | 5,000; 3 | 1,619 |
+
+The last two had no violation, but their mailboxes were hardly overloaded, so they **do not show what the later dials cost in the whole storm.** The model puts it at 2.2 times the usual idle traffic, for 1.6.
+The slowest light device, which had no UDP, took over 20 s in each run of the new code, where the slowest such took 7.7 s with 0.8.0. A fix that was aimed at that by a reading did not end it.
 
 **A wrong guess.** We expected the owner to gain there too. On those quick machines 0.8.0 never left its overload, but served owners as soon or sooner. Once more the part did not foretell the whole.
