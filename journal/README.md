@@ -179,6 +179,7 @@ To understand today's design, start with these:
 | | [a-survey-of-the-commands](a-survey-of-the-commands.md) | each command timed at small and large sizes |
 | | [where-the-storms-time-goes](where-the-storms-time-goes.md) | the whole event on 500 machines: phases, waits and the long tail |
 | | [figures-before-0.8.0](figures-before-0.8.0.md) | bytes, one mailbox, a year with a lost device and the fleets, as last measured |
+| | [the-crowds-figures](the-crowds-figures.md) | each target for a crowd, and the slow links, as last measured |
 | | [the-storm-once-more](the-storm-once-more.md) | the storm on many machines, with the changes of 0.9.0 against an overload |
 | | [the-last-runs-on-many-machines](the-last-runs-on-many-machines.md) | 20,000 devices and the storm, with real power cuts |
 | | [storm-on-a-network](storm-on-a-network.md) | 600,000 devices, and 20,000 real ones, on many machines |

@@ -12,6 +12,8 @@ State: open
 
 Devices now [add less to an overload](../bad-days.md#what-a-crowds-devices-add-to-its-overload). Neither workload was run again with that.
 
+**Since then** the first has had [no violation, and a slowest edit under a second](../the-crowds-figures.md), in two runs. In [the whole storm](../the-storm-once-more.md) 632 light devices of 595,000 were still behind after 40 s.
+
 A mailbox that has lost its ticket keys [needs minutes of handshakes](../lost-ticket-keys.md#the-floor), and one at load 4 [more than its core can do in 30 s](../more-from-each-core.md#the-floor).
 
 **Test.** None in CI. Each needs a whole machine for minutes, so the two workloads are the check.
